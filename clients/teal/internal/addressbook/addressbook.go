@@ -257,8 +257,8 @@ func (b *Book) GetVersion() uint64 {
 	return b.version
 }
 
-// Export returns the stored form of the book.
-func (b *Book) Export() (saved Saved) {
+// ExportEntries returns the stored form of the book.
+func (b *Book) ExportEntries() (saved Saved) {
 	for _, entry := range b.ListEntries() {
 		if entry.IsConfirmed {
 			saved.Confirmed = append(saved.Confirmed, entry.PeerEntry)

@@ -12,8 +12,8 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// authenticate identifies the caller by its token (API-AUTH-1).
-func (c *call) authenticate() error {
+// authenticateCaller identifies the caller by its token (API-AUTH-1).
+func (c *call) authenticateCaller() error {
 	if !c.hasTLS {
 		host, _, err := net.SplitHostPort(c.request.Host)
 		if err != nil {

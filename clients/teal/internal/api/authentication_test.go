@@ -19,7 +19,8 @@ func newTokenCall(server *Server, credential *wire.SignedCredential, target stri
 	request := httptest.NewRequest(http.MethodGet, target, nil)
 	request.Header.Set("Authorization", fmt.Sprintf("Bearer %x%x", ssz.Encode(credential), make([]byte, secretBytes)))
 	secured := &Server{node: server.node, hasTLS: true, eventStreams: server.eventStreams}
-	return &call{Server: secured, writer: pacedWriter{httptest.NewRecorder()}, request: request, query: request.URL.Query(), snapshot: server.node.GetSnapshot()}
+	return &call{Server: secured, writer: pacedWriter{httptest.NewRecorder()}, request: request,
+		query: request.URL.Query(), snapshot: server.node.EvaluateSnapshot()}
 }
 
 func signToken(t *testing.T) *wire.SignedCredential {
@@ -34,7 +35,7 @@ func TestSyncingNodeDoesNotJudgeTokens(t *testing.T) {
 		path       string
 		expected   types.Code
 	}{{valid, "/eth/v1/node/syncing", ""}, {valid, "/puddlewick/v1/accounts/0", types.CodeSyncing}, {ofAnotherKey, "/eth/v1/node/syncing", types.CodeSyncing}} {
-		err := newTokenCall(server, test.credential, test.path).authenticate()
+		err := newTokenCall(server, test.credential, test.path).authenticateCaller()
 		if types.GetCode(err) != test.expected || (err == nil) != (test.expected == "") {
 			t.Errorf("path=%s: error=%v, expected code=%q", test.path, err, test.expected)
 		}
@@ -67,7 +68,7 @@ func TestTokenPassesOnceAThirdOfTheStakeRefusesTheOwnMember(t *testing.T) {
 	server := startServer(t)
 	for _, peerMember := range []uint64{1, 1, 2} {
 		server.node.HandleMemberRefused(peerMember)
-		if err := newTokenCall(server, signToken(t), "/puddlewick/v1/accounts/0").authenticate(); (err == nil) != (peerMember == 2) {
+		if err := newTokenCall(server, signToken(t), "/puddlewick/v1/accounts/0").authenticateCaller(); (err == nil) != (peerMember == 2) {
 			t.Errorf("after a refusal by member=%d: error=%v, expected nil only after that of member 2", peerMember, err)
 		}
 	}

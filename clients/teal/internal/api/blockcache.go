@@ -23,8 +23,8 @@ func newBlockCache() *blockCache {
 	return cache
 }
 
-// getBlock returns a shared block, of which only the transfers and the results may be read.
-func (b *blockCache) getBlock(source *store.Store, root types.Root) (*types.SignedBlock, error) {
+// loadBlock returns a shared block, of which only the transfers and the results may be read.
+func (b *blockCache) loadBlock(source *store.Store, root types.Root) (*types.SignedBlock, error) {
 	if cached := b.block.Load(); cached != nil && cached.Header.ComputeRoot() == root {
 		return cached, nil
 	}

@@ -114,7 +114,7 @@ type feedPage struct {
 func (c *call) fillPage(page *feedPage, headers []types.SignedBlockHeader) error {
 	for _, signed := range headers {
 		root, position := signed.Header.ComputeRoot(), signed.Header.Position
-		block, err := c.feedBlocks.getBlock(c.snapshot.Store, root)
+		block, err := c.feedBlocks.loadBlock(c.snapshot.Store, root)
 		if errors.Is(err, chain.ErrNotFound) {
 			return history.ErrUnavailable
 		} else if err != nil {

@@ -60,7 +60,7 @@ type memberLimits struct {
 	transfers *rate.Limiter
 }
 
-func (c *call) getMemberLimits() *memberLimits {
+func (c *call) ensureMemberLimits() *memberLimits {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.memberLimits[c.member] == nil {
@@ -171,7 +171,7 @@ func (s *Server) trackConnection(connection net.Conn, connectionState http.ConnS
 // admitRequest authenticates the caller. Only a request that passes protects its connection, and has its body
 // waited for (API-LIMIT-2).
 func (c *call) admitRequest() error {
-	err, timeout, hasBody := c.authenticate(), bodyTimeout, c.request.ContentLength != 0
+	err, timeout, hasBody := c.authenticateCaller(), bodyTimeout, c.request.ContentLength != 0
 	c.isReadingBody.Store(hasBody)
 	isProtected := c.request.URL.Path != healthPath
 	// An event stream has its own limit, unless it declares a body, for which it could wait after a refusal.

@@ -161,7 +161,7 @@ func TestOneSourceCannotHoldEveryStateCopy(t *testing.T) {
 	// A call keeps its reservations until releaseBudgets, as that of a slow reader does.
 	startDownload := func(remoteAddress string) (*call, error) {
 		download := &call{Server: server, writer: pacedWriter{httptest.NewRecorder()},
-			request: &http.Request{RemoteAddr: remoteAddress}, snapshot: server.node.GetSnapshot()}
+			request: &http.Request{RemoteAddr: remoteAddress}, snapshot: server.node.EvaluateSnapshot()}
 		download.request.SetPathValue("id", "finalized")
 		return download, download.getState()
 	}

@@ -23,13 +23,13 @@ func TestExhaustedSearchBudgetRejectsOnlySubmissionsThatNeedPredecessors(t *test
 		testchain.Check(t, server.node.Chain.ImportFetched(builder.Extend(1, state.Candidates{}, builder.SignSequence(random, 0))))
 	}
 	testchain.WaitUntil(t, "the node is ready", func() bool {
-		return server.node.Chain.FinishPass(syncer.Pass{SyncingSince: server.node.GetSnapshot().StateSince, IsSettled: true}).IsReady
+		return server.node.Chain.FinishPass(syncer.Pass{SyncingSince: server.node.EvaluateSnapshot().StateSince, IsSettled: true}).IsReady
 	})
 	newSubmission := func(host string, transfers types.Transfers) *call {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(transfers))
 		request.RemoteAddr = fmt.Sprintf("%s:1", host)
 		request.Header.Set("Content-Type", mediaSSZ)
-		return &call{Server: server, writer: pacedWriter{httptest.NewRecorder()}, request: request, snapshot: server.node.GetSnapshot()}
+		return &call{Server: server, writer: pacedWriter{httptest.NewRecorder()}, request: request, snapshot: server.node.EvaluateSnapshot()}
 	}
 	for range longSearchBudgetItems / minLongSearchItems {
 		testchain.Check(t, newSubmission(busyHost, nil).reserveLongSearch(1))

@@ -193,8 +193,8 @@ func (c *call) streamEvents() error {
 		case <-c.request.Context().Done():
 			return nil
 		case <-tokenChecks:
-			c.snapshot = c.node.GetSnapshot()
-			event, isOpen = "", c.authenticate() == nil
+			c.snapshot = c.node.EvaluateSnapshot()
+			event, isOpen = "", c.authenticateCaller() == nil
 		case <-keepAlive:
 		case event, isOpen = <-subscription:
 		}

@@ -13,7 +13,8 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-var validTransfer = fmt.Sprintf(`{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x%s","expiry_slot":"5","reference":"0x%s","signature":"0x%s","other":[]}`,
+var validTransfer = fmt.Sprintf(`{"sender":"1","recipient":"2","amount":"3","nonce":"4",`+
+	`"previous_hash":"0x%s","expiry_slot":"5","reference":"0x%s","signature":"0x%s","other":[]}`,
 	strings.Repeat("Ab", 8), strings.Repeat("00", 16), strings.Repeat("11", 64))
 
 func TestTransferFormsHaveTheirCodes(t *testing.T) {

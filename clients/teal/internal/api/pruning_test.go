@@ -24,7 +24,7 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
 	for range blockCount {
 		testchain.Check(t, server.node.Chain.ImportFetched(builder.ExtendRandomly(random, 1, 1, true)))
 	}
-	snapshot := *server.node.GetSnapshot()
+	snapshot := *server.node.EvaluateSnapshot()
 	snapshot.State = syncer.StateReady
 	ctx, cancel := context.WithCancel(t.Context())
 	var readers sync.WaitGroup

@@ -201,7 +201,7 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 		defer s.open.RUnlock()
 		paced := pacedWriter{writer}
 		defer paced.extendDeadline() // For the server's final flush.
-		c := &call{Server: s, writer: paced, request: request, snapshot: s.node.GetSnapshot()}
+		c := &call{Server: s, writer: paced, request: request, snapshot: s.node.EvaluateSnapshot()}
 		defer c.releaseBudgets()
 		defer s.running.removeCall(c)
 		err := cmp.Or(c.admitRequest(), c.parseQuery())

@@ -246,7 +246,7 @@ func (c *call) takeRate(count int) error {
 	if !c.hasTLS {
 		return nil
 	}
-	isAllowed := c.getMemberLimits().transfers.AllowN(time.Now(), count)
+	isAllowed := c.ensureMemberLimits().transfers.AllowN(time.Now(), count)
 	if !isAllowed {
 		return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second",
 			c.member, c.node.Options.HTTPRateLimit)

@@ -62,7 +62,7 @@ func (f *fixture) expectParts(kind uint8, countA, countB int) (indicesA, indices
 	actions, indices := f.Poll(slices.Values(f.statuses), f.now), map[types.EdKey][]int{}
 	for _, message := range actions.Messages {
 		if message.Kind == kind {
-			indices[message.Peer] = slices.AppendSeq(indices[message.Peer], message.Set.Parts.Indices())
+			indices[message.Peer] = slices.AppendSeq(indices[message.Peer], message.Set.Parts.ListIndices())
 		}
 	}
 	f.nextPoll = actions.NextPoll

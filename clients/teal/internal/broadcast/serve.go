@@ -14,7 +14,7 @@ func (e *Exchange) HandleRequest(peer types.EdKey, set *wire.PartSet) (hasQueued
 		return false
 	}
 	requester := current.openPeerExchange(peer)
-	for index := range set.Parts.Indices() {
+	for index := range set.Parts.ListIndices() {
 		if current.verified.Get(index) && !requester.granted.Get(index) {
 			requester.granted.Set(index)
 			requester.queued, hasQueued = append(requester.queued, index), true

@@ -286,7 +286,7 @@ func (c *Chain) AdoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedB
 	}
 	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Position),
 		AnchorRecord: []types.FinalizedRecord{*record}}
-	if err := c.reset(block, anchorState, finality); err != nil {
+	if err := c.resetTree(block, anchorState, finality); err != nil {
 		return false, err
 	}
 	c.anchoredRoots = map[types.Root]bool{record.GetSource().Root: true, record.SourceHeader.ParentRoot: true}

@@ -79,7 +79,7 @@ func isTwoThirds(stake, total uint64) bool { return stake >= total-total/3 }
 func (c *Committee) IsQuorum(bitlists ...ssz.Bitlist) bool {
 	var activeStake, pendingStake uint64
 	for _, bitlist := range bitlists {
-		for index := range bitlist.Indices() {
+		for index := range bitlist.ListIndices() {
 			activeStake += c.activeStakes[index]
 			pendingStake += c.pendingStakes[index]
 		}
@@ -123,7 +123,7 @@ func (c *Committee) GetSigners(certificates ...types.Certificate) (groupIDs []ui
 		signers.SetAll(certificates[index].Commit.Bits)
 		signers.SetAll(certificates[index].Plain.Bits)
 	}
-	for index := range signers.Indices() {
+	for index := range signers.ListIndices() {
 		groupIDs = append(groupIDs, c.Entries[index].GroupID)
 	}
 	return groupIDs

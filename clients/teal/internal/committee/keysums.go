@@ -18,7 +18,7 @@ type memberKeys struct {
 	getSum func() *bls.PublicKey
 }
 
-func (v *Verifier) getMemberKeys(committee *Committee) []*memberKeys {
+func (v *Verifier) loadMemberKeys(committee *Committee) []*memberKeys {
 	members, found := v.memberKeys.Get(committee.Root)
 	if found {
 		return members
@@ -47,7 +47,7 @@ func (v *Verifier) appendKeys(keys []bls.PublicKey, committee *Committee, indice
 		if !isSelected(index) {
 			continue
 		}
-		key := v.GetKey(&committee.Entries[index].PublicKey)
+		key := v.ParseKey(&committee.Entries[index].PublicKey)
 		if key == nil {
 			return nil, false
 		}
@@ -58,7 +58,7 @@ func (v *Verifier) appendKeys(keys []bls.PublicKey, committee *Committee, indice
 
 // CacheKeys parses and adds a committee's keys, which would otherwise delay its first certificates.
 func (v *Verifier) CacheKeys(committee *Committee) {
-	for _, member := range v.getMemberKeys(committee) {
+	for _, member := range v.loadMemberKeys(committee) {
 		member.getSum()
 	}
 }
@@ -69,7 +69,7 @@ func (v *Verifier) SumKeys(committee *Committee, bits ssz.Bitlist) *bls.PublicKe
 	if bits.Count() == 0 {
 		return nil
 	}
-	members, areValid := v.getMemberKeys(committee), true
+	members, areValid := v.loadMemberKeys(committee), true
 	keys := make([]bls.PublicKey, 0, len(members))
 	for _, member := range members {
 		if slices.ContainsFunc(member.indices, func(index int) bool { return !bits.Get(index) }) {

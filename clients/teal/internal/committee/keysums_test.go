@@ -30,7 +30,7 @@ func TestSumOfKeysEqualsThatOfTheSingleKeys(t *testing.T) {
 			}
 			bits.Set(index)
 			if index != invalidIndex {
-				keys = append(keys, *verifier.GetKey(&entries[index].PublicKey))
+				keys = append(keys, *verifier.ParseKey(&entries[index].PublicKey))
 			}
 		}
 		actual := verifier.SumKeys(voters, bits)

@@ -51,8 +51,8 @@ func NewVerifier(network *types.Network) *Verifier {
 	}
 }
 
-// GetKey returns the parsed form of a group key, or nil if it is invalid (GEN-KEYS-1).
-func (v *Verifier) GetKey(encoded *types.BLSKey) *bls.PublicKey {
+// ParseKey returns the parsed form of a group key, or nil if it is invalid (GEN-KEYS-1).
+func (v *Verifier) ParseKey(encoded *types.BLSKey) *bls.PublicKey {
 	v.keyMutex.Lock()
 	defer v.keyMutex.Unlock()
 	key, found := v.keys[*encoded]
@@ -66,8 +66,8 @@ func (v *Verifier) GetKey(encoded *types.BLSKey) *bls.PublicKey {
 	return key
 }
 
-// GetMessage returns the curve point of a signing root.
-func (v *Verifier) GetMessage(signingRoot types.Root) *bls.Message {
+// HashMessage returns the curve point of a signing root.
+func (v *Verifier) HashMessage(signingRoot types.Root) *bls.Message {
 	message, found := v.messages.Get(signingRoot)
 	if !found {
 		message = bls.HashMessage(signingRoot[:])
@@ -76,8 +76,8 @@ func (v *Verifier) GetMessage(signingRoot types.Root) *bls.Message {
 	return message
 }
 
-// GetSignature returns the parsed form of a signature, or nil if it is invalid.
-func (v *Verifier) GetSignature(encoded *types.BLSSignature) *bls.Signature {
+// ParseSignature returns the parsed form of a signature, or nil if it is invalid.
+func (v *Verifier) ParseSignature(encoded *types.BLSSignature) *bls.Signature {
 	signature, found := v.parsed.Get(*encoded)
 	if !found {
 		signature, _ = bls.ParseSignature(encoded[:])
@@ -86,7 +86,7 @@ func (v *Verifier) GetSignature(encoded *types.BLSSignature) *bls.Signature {
 	return signature
 }
 
-// CachePoint spares GetSignature the decompression of encoded, which must be the compressed form of point.
+// CachePoint spares ParseSignature the decompression of encoded, which must be the compressed form of point.
 func (v *Verifier) CachePoint(encoded *types.BLSSignature, point *bls.Signature) {
 	if !v.parsed.Contains(*encoded) && point.SigValidate(false) {
 		v.parsed.Add(*encoded, point)
@@ -108,8 +108,8 @@ func (v *Verifier) VerifyClaim(claim Claim) bool {
 	cacheKey := signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}
 	isValid, found := v.verified.Get(cacheKey)
 	if !found {
-		point := v.GetSignature(claim.Signature)
-		isValid = point != nil && bls.Verify(claim.Key, v.GetMessage(claim.SigningRoot), point)
+		point := v.ParseSignature(claim.Signature)
+		isValid = point != nil && bls.Verify(claim.Key, v.HashMessage(claim.SigningRoot), point)
 		v.verified.Add(cacheKey, isValid)
 	}
 	return isValid
@@ -124,11 +124,11 @@ func (v *Verifier) CacheClaims(claims []Claim) {
 		if claim.Key == nil || v.verified.Contains(signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}) {
 			continue
 		}
-		point := v.GetSignature(claim.Signature)
+		point := v.ParseSignature(claim.Signature)
 		if point == nil {
 			return
 		}
-		terms = append(terms, bls.Term{Key: claim.Key, Message: v.GetMessage(claim.SigningRoot), Signature: point})
+		terms = append(terms, bls.Term{Key: claim.Key, Message: v.HashMessage(claim.SigningRoot), Signature: point})
 		cacheKeys = append(cacheKeys, signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature})
 	}
 	if len(terms) > 0 && bls.VerifyBatch(terms) {
@@ -145,7 +145,7 @@ func (v *Verifier) CacheBlockClaims(key *types.BLSKey, voters *Committee, block 
 
 // NewHeaderClaim states that key has signed the block's header.
 func (v *Verifier) NewHeaderClaim(key *types.BLSKey, block *types.SignedBlock) Claim {
-	return Claim{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}
+	return Claim{v.ParseKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}
 }
 
 // ListCertificateClaims returns the claims of the block's well-formed certificates by voters.
@@ -165,7 +165,7 @@ func (v *Verifier) ListCertificateClaims(voters *Committee, block *types.SignedB
 
 // VerifyObject checks a group's signature of *pointer (SIGN-1).
 func (v *Verifier) VerifyObject(key *types.BLSKey, domain types.Domain, pointer any, signature *types.BLSSignature) bool {
-	return v.VerifyClaim(Claim{v.GetKey(key), domain.ComputeSigningRoot(pointer), signature})
+	return v.VerifyClaim(Claim{v.ParseKey(key), domain.ComputeSigningRoot(pointer), signature})
 }
 
 // VerifyHeader checks a header's signature.

@@ -59,8 +59,8 @@ type batch struct {
 	randomness   []byte
 }
 
-// load parses the entries in [start, end) and omits the malformed ones.
-func (b *batch) load(source Source, start, end int) {
+// loadEntries parses the entries in [start, end) and omits the malformed ones.
+func (b *batch) loadEntries(source Source, start, end int) {
 	count := end - start
 	b.backend = &b.smallBackend
 	if count >= minLargeBatchSize {
@@ -130,10 +130,10 @@ func (b *batch) computeResidue(entries []entry) *curve.EdwardsPoint {
 	for index := range entries {
 		if key := &b.keys[entries[index].keyIndex]; key.isUsed {
 			key.isUsed = false
-			b.addTerm(new(key.sum.reduce()), key.pointIndex)
+			b.addTerm(new(key.sum.reduceModuloOrder()), key.pointIndex)
 		}
 	}
-	baseScalar := baseSum.reduce()
+	baseScalar := baseSum.reduceModuloOrder()
 	b.addTerm(baseScalar.Neg(&baseScalar), 0)
 	return b.backend.sumTerms(b.terms)
 }

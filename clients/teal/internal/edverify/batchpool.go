@@ -34,8 +34,8 @@ func newBatchPool(limit int) *batchPool {
 	return &batchPool{semaphore: make(chan struct{}, limit)}
 }
 
-// acquire blocks while the pool is at its limit.
-func (p *batchPool) acquire() *batch {
+// acquireBatch blocks while the pool is at its limit.
+func (p *batchPool) acquireBatch() *batch {
 	p.semaphore <- struct{}{}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -48,7 +48,7 @@ func (p *batchPool) acquire() *batch {
 	return acquired
 }
 
-func (p *batchPool) release(released *batch) {
+func (p *batchPool) releaseBatch(released *batch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()

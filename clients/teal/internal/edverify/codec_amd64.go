@@ -91,8 +91,8 @@ func (c *pointCodec) recoverX(group int, signs []byte, isSquare []bool) {
 	c.scratch.setSquare(&c.x)
 	c.sum.setProduct(&c.scratch, &c.v[group])
 	setSumAndDifference(&c.sum, &c.difference, &c.sum, &c.u[group])
-	c.sum.canonicalize()
-	c.difference.canonicalize()
+	c.sum.canonicalizeDigits()
+	c.difference.canonicalizeDigits()
 	var rotationMask, negationMask uint8
 	for lane := range laneCount {
 		isSquare[lane] = c.difference.isZero(lane)
@@ -103,7 +103,7 @@ func (c *pointCodec) recoverX(group int, signs []byte, isSquare []bool) {
 	}
 	c.scratch.setProduct(&c.x, sqrtMinusOne)
 	c.x.copyLanes(&c.scratch, rotationMask)
-	c.x.canonicalize()
+	c.x.canonicalizeDigits()
 	for lane := range laneCount {
 		negationMask |= (c.x.getParity(lane) ^ signs[lane]) << lane
 	}
@@ -121,8 +121,8 @@ func (c *pointCodec) compressPoint(point *extendedPoint) [32]byte {
 	c.computeStep(inverse, &c.power, 3, cube)
 	c.x.setProduct(&point.x, &inverse[0])
 	c.y[0].setProduct(&point.y, &inverse[0])
-	c.x.canonicalize()
-	c.y[0].canonicalize()
+	c.x.canonicalizeDigits()
+	c.y[0].canonicalizeDigits()
 	encoding := c.y[0].encodeLane(0)
 	encoding[31] |= c.x.getParity(0) << 7
 	return encoding

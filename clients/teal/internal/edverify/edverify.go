@@ -32,11 +32,11 @@ type Source func(index int) (key *[32]byte, message []byte, signature *[64]byte)
 func VerifyAll(count int, source Source) bool {
 	var hasFailed atomic.Bool
 	parallel.ForRanges(count, minBatchSize, count, func(start, end int) {
-		b := sharedBatches.acquire()
-		defer sharedBatches.release(b)
+		b := sharedBatches.acquireBatch()
+		defer sharedBatches.releaseBatch(b)
 		for rangeCount := (end-start-1)/getMaxBatchSize() + 1; rangeCount > 0 && !hasFailed.Load(); rangeCount-- {
 			size := (end - start) / rangeCount
-			b.load(source, start, start+size)
+			b.loadEntries(source, start, start+size)
 			if len(b.entries) < size || !b.computeResidue(b.entries).IsSmallOrder() {
 				hasFailed.Store(true)
 			}
@@ -54,9 +54,9 @@ func VerifyEach(count int, source Source) []bool {
 	}
 	isValid := make([]bool, count)
 	parallel.ForRanges(count, minBatchSize, getMaxBatchSize(), func(start, end int) {
-		b := sharedBatches.acquire()
-		defer sharedBatches.release(b)
-		b.load(source, start, end)
+		b := sharedBatches.acquireBatch()
+		defer sharedBatches.releaseBatch(b)
+		b.loadEntries(source, start, end)
 		b.markValid(source, b.entries, b.computeResidue(b.entries), isValid)
 	})
 	return isValid

@@ -84,8 +84,8 @@ func (e *element) isZero(lane int) bool {
 // getParity returns the low bit of a lane. e must be canonical.
 func (e *element) getParity(lane int) byte { return byte(e[0][lane] & 1) }
 
-// canonicalize reduces an element of magnitude at most 16 to the digits of an integer in [0, p).
-func (e *element) canonicalize() {
+// canonicalizeDigits reduces an element of magnitude at most 16 to the digits of an integer in [0, p).
+func (e *element) canonicalizeDigits() {
 	limbs, wrap := e.getLimbs(), archsimd.BroadcastInt64x8(wrapFactor)
 	// The first wrap leaves an integer within 19 * 17 of [0, 2^255), and the second one inside it.
 	for range 2 {

@@ -49,7 +49,7 @@ func convertLane(e *element, lane int) *big.Int {
 func checkCanonicalForm(t *testing.T, source *element) {
 	t.Helper()
 	canonical := *source
-	canonical.canonicalize()
+	canonical.canonicalizeDigits()
 	for lane := range laneCount {
 		expected, encoding := convertLane(source, lane), canonical.encodeLane(lane)
 		slices.Reverse(encoding[:])

@@ -69,8 +69,8 @@ func (s *scalarSum) addProduct(z *coefficient, factor []uint64) {
 	}
 }
 
-// reduce returns the sum modulo the group order.
-func (s *scalarSum) reduce() (reduced scalar.Scalar) {
+// reduceModuloOrder returns the sum modulo the group order.
+func (s *scalarSum) reduceModuloOrder() (reduced scalar.Scalar) {
 	var folded [scalarWordCount + 1]uint64 // Seven carries below 2^61 fit the last word.
 	copy(folded[:], s[:scalarWordCount])
 	for index := scalarWordCount; index < len(s); index++ {

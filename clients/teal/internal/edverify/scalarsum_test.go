@@ -29,7 +29,7 @@ func TestScalarSumMatchesBigIntegers(t *testing.T) {
 			}
 			sum.addProduct(z, factor)
 			expected.Mod(expected.Add(expected, product), groupOrder)
-			actual, err := new(sum.reduce()).MarshalBinary()
+			actual, err := new(sum.reduceModuloOrder()).MarshalBinary()
 			slices.Reverse(actual)
 			if err != nil || new(big.Int).SetBytes(actual).Cmp(expected) != 0 {
 				t.Fatalf("after %d products: sum=%x with error=%v, expected %x", count+1, actual, err, expected)

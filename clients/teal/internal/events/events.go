@@ -58,7 +58,7 @@ func (b *Broker) Subscribe(topics []string) (<-chan string, func()) {
 	}
 }
 
-func (b *Broker) publish(topic string, data fields) {
+func (b *Broker) publishEvent(topic string, data fields) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var encoded string
@@ -93,7 +93,7 @@ func (b *Broker) CloseReorgStreams() {
 
 // PublishImport sends the event for an imported block.
 func (b *Broker) PublishImport(entry *chain.Entry) {
-	b.publish(topicBlock, fields{
+	b.publishEvent(topicBlock, fields{
 		"slot": jsontext.Uint(entry.Header.GetSlot()), "position": jsontext.Uint(entry.Header.Position.Encoded),
 		"block": jsontext.FormatRoot(entry.Root), "execution_optimistic": false,
 	})
@@ -103,7 +103,7 @@ func (b *Broker) PublishImport(entry *chain.Entry) {
 func (b *Broker) PublishHead(event chain.HeadEvent) {
 	old, head := event.Old, event.New
 	if event.IsReorg() {
-		b.publish(topicReorg, fields{
+		b.publishEvent(topicReorg, fields{
 			"slot": jsontext.Uint(head.Header.GetSlot()), "position": jsontext.Uint(head.Header.Position.Encoded),
 			"depth":          jsontext.Uint(old.Header.GetSlot() - event.Ancestor.Header.GetSlot()),
 			"old_head_block": jsontext.FormatRoot(old.Root), "new_head_block": jsontext.FormatRoot(head.Root),
@@ -120,20 +120,20 @@ func (b *Broker) PublishHead(event chain.HeadEvent) {
 	dataV2 := maps.Clone(data)
 	data["previous_duty_dependent_root"], data["current_duty_dependent_root"] = genesisRoot, genesisRoot
 	dataV2["current_epoch_dependent_root"], dataV2["next_epoch_dependent_root"], dataV2["payload_status"] = genesisRoot, genesisRoot, "full"
-	b.publish(topicHead, data)
-	b.publish(topicHeadV2, fields{"version": "phase0", "data": dataV2})
+	b.publishEvent(topicHead, data)
+	b.publishEvent(topicHeadV2, fields{"version": "phase0", "data": dataV2})
 }
 
 // PublishFinality sends the events for what view has finalized since old.
 func (b *Broker) PublishFinality(old, view *chain.View) {
 	if view.FinalizedEpoch > old.FinalizedEpoch {
-		b.publish(topicFinalizedCheckpoint, fields{
+		b.publishEvent(topicFinalizedCheckpoint, fields{
 			"block": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()), "state": jsontext.FormatRoot(view.Checkpoint.StateRoot),
 			"epoch": jsontext.Uint(view.FinalizedEpoch), "execution_optimistic": false,
 		})
 	}
 	if finalized := view.GetFinalized(); finalized != old.GetFinalized() {
-		b.publish(topicFinalizedBlock, fields{
+		b.publishEvent(topicFinalizedBlock, fields{
 			"slot": jsontext.Uint(finalized.Header.GetSlot()), "position": jsontext.Uint(finalized.Header.Position.Encoded),
 			"block": jsontext.FormatRoot(finalized.Root),
 			"state": jsontext.FormatRoot(finalized.Header.StateRoot), "height": jsontext.Uint(finalized.Header.Height),

@@ -65,11 +65,11 @@ func (i *Injector) getSettings() *settings {
 
 // Load reads the file. A missing file means no fault.
 func (i *Injector) Load() error {
-	_, err := i.reload()
+	_, err := i.reloadFile()
 	return err
 }
 
-func (i *Injector) reload() (hasChanged bool, err error) {
+func (i *Injector) reloadFile() (hasChanged bool, err error) {
 	contents, err := os.ReadFile(i.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		contents = []byte("{}")
@@ -96,7 +96,7 @@ func (i *Injector) Watch(ctx context.Context, notify func(error)) {
 			return
 		case <-ticks:
 		}
-		if hasChanged, err := i.reload(); hasChanged || err != nil {
+		if hasChanged, err := i.reloadFile(); hasChanged || err != nil {
 			notify(err)
 		}
 	}

@@ -29,7 +29,7 @@ func TestOwnGroupIsDetachedUnlessAnOwnLinkListsIt(t *testing.T) {
 	f := newFixture(t)
 	f.handleEvent(OriginClosed{f.signers[2]})
 	f.handleEvent(OriginClosed{f.signers[1]})
-	f.receive(f.own, wire.KindAttendance, &wire.Attendance{GroupIDs: []uint64{1}})
+	f.receiveFrame(f.own, wire.KindAttendance, &wire.Attendance{GroupIDs: []uint64{1}})
 	f.startNextSlot()
 	f.expectAbsent()
 	f.startNextSlot()
@@ -41,7 +41,7 @@ func TestOwnGroupIsDetachedUnlessAnOwnLinkListsIt(t *testing.T) {
 
 func TestForeignGroupIsDetachedByItsLinksOrTheirLoss(t *testing.T) {
 	f := newFixture(t)
-	f.receive(f.foreign, wire.KindAttendance, &wire.Attendance{GroupIDs: []uint64{0, 3}})
+	f.receiveFrame(f.foreign, wire.KindAttendance, &wire.Attendance{GroupIDs: []uint64{0, 3}})
 	f.expectAbsent(3)
 	f.handleEvent(VotersObserved{BlockSlot: 1, GroupIDs: []uint64{0, 1, 2, 3}, Committee: f.chain.HeadSchedule.Committee})
 	f.expectAbsent(3)

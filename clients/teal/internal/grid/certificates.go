@@ -41,7 +41,7 @@ func (p *Pool) receiveCertificate(current *round, origin *Origin, votes *wire.Po
 	if err := current.checkBits(votes); err != nil {
 		return err
 	}
-	level, peer := current.getLevel(votes), current.getPeer(origin)
+	level, peer := current.getLevel(votes), current.ensurePeer(origin)
 	if level == levelNone {
 		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "the signers of the certificate for slot=%d are not a quorum",
 			current.data.GetBlockSlot())
@@ -97,7 +97,7 @@ func (p *Pool) sendCertificate(current *round, targets ...*Origin) {
 }
 
 func (p *Pool) receiveCertificateRequest(current *round, origin *Origin) {
-	peer := current.getPeer(origin)
+	peer := current.ensurePeer(origin)
 	peer.hasOpenRequest = !peer.wasAnswered
 	if peer.hasOpenRequest && current.certificate != nil {
 		p.sendCertificate(current, origin)
@@ -139,7 +139,7 @@ func (p *Pool) requestCertificate(current *round) {
 	current.requestCount++
 	targets := p.sampleLinks(linksPerRequest, func(link *Origin) bool { return !current.readPeer(link).wasAsked })
 	for _, target := range targets {
-		current.getPeer(target).wasAsked = true
+		current.ensurePeer(target).wasAsked = true
 	}
 	p.sendFrame(wire.KindCertificateRequest, &current.data, targets...)
 }

@@ -73,7 +73,7 @@ func (r *round) checkBits(votes *wire.PointCertificate) error {
 
 // weighBits returns the stake of bits, and whether they are all groups of member.
 func (r *round) weighBits(bits ssz.Bitlist, member uint64) (weight uint64, isOfMember bool) {
-	for index := range bits.Indices() {
+	for index := range bits.ListIndices() {
 		if r.voters.Entries[index].Member != member {
 			return 0, false
 		}

@@ -170,7 +170,7 @@ func (p *Pool) getRepairTime(current *round) time.Time {
 }
 
 func (p *Pool) answerSumRequest(current *round, origin *Origin) {
-	peer, clockSlot := current.getPeer(origin), p.getClockSlot()
+	peer, clockSlot := current.ensurePeer(origin), p.getClockSlot()
 	if clockSlot < peer.nextSumSlot {
 		return
 	}

@@ -87,7 +87,7 @@ func (p *Pool) observeRound(current *round) {
 		bits.SetAll(other.Votes.Plain.Bits)
 	}
 	var groupIDs []uint64
-	for index := range bits.Indices() {
+	for index := range bits.ListIndices() {
 		groupIDs = append(groupIDs, current.voters.Entries[index].GroupID)
 	}
 	VotersObserved{BlockSlot: current.data.GetBlockSlot(), GroupIDs: groupIDs, Committee: current.voters}.applyTo(p)

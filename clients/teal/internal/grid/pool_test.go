@@ -52,7 +52,7 @@ func (f *fixture) submitVote(groupID uint64, data types.VoteData, isCarrier bool
 	return f.handleEvent(VoteSubmitted{f.signers[groupID], &wire.SubmittedVote{Vote: f.builder.SignPointVote(groupID, data), IsCarrier: isCarrier}})
 }
 
-func (f *fixture) receive(origin *Origin, kind uint8, pointer any) []Action {
+func (f *fixture) receiveFrame(origin *Origin, kind uint8, pointer any) []Action {
 	return f.handleEvent(FrameReceived{origin, kind, ssz.Encode(pointer)})
 }
 
@@ -93,7 +93,7 @@ func TestOnlyAVoteThatTheCarrierLostIsRelayed(t *testing.T) {
 	f.expectFrames(f.submitVote(0, f.data, false), f.own)
 	f.expectFrames(f.expireTimer(2*f.tick), f.own, wire.KindPointVote)
 	f.submitVote(1, f.data, false)
-	f.receive(f.own, wire.KindPointVote, new(f.builder.SignPointVote(1, f.data)))
+	f.receiveFrame(f.own, wire.KindPointVote, new(f.builder.SignPointVote(1, f.data)))
 	f.clock = f.clock.Add(2 * f.tick)
 	f.expectFrames(f.handleEvent(TimerExpired{}), f.own)
 }
@@ -103,7 +103,7 @@ func TestProposerCollectsLateVotesAgain(t *testing.T) {
 	f.submitVote(0, f.data, true)
 	f.expireTimer(5 * f.tick)
 	foreignVote := &vote{PointVote: f.builder.SignPointVote(3, f.data)}
-	f.expectFrames(f.receive(f.foreign, wire.KindMemberSum, &f.newVoteClaim(f.rounds[0], foreignVote, 3).MemberSum), f.own, wire.KindCertificate)
+	f.expectFrames(f.receiveFrame(f.foreign, wire.KindMemberSum, &f.newVoteClaim(f.rounds[0], foreignVote, 3).MemberSum), f.own, wire.KindCertificate)
 	f.submitVote(1, f.data, true)
 	certificate := f.handleEvent(ProposalStarted{f.data})[0].(Recollected).Certificate
 	testchain.Check(t, f.Verifier.VerifyCertificate(f.chain.HeadSchedule.Committee, certificate))
@@ -115,7 +115,7 @@ func TestProposerCollectsLateVotesAgain(t *testing.T) {
 func TestClosedForeignLinkLeavesNoRound(t *testing.T) {
 	f := newFixture(t)
 	for index := range byte(5) {
-		f.receive(f.foreign, wire.KindCertificateRequest, &types.VoteData{Position: types.NewPlainPosition(1), BlockRoot: types.Root{index}})
+		f.receiveFrame(f.foreign, wire.KindCertificateRequest, &types.VoteData{Position: types.NewPlainPosition(1), BlockRoot: types.Root{index}})
 	}
 	countBefore := len(f.rounds)
 	f.handleEvent(OriginClosed{f.foreign})

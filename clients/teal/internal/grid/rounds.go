@@ -81,14 +81,14 @@ type message struct {
 	body   any
 }
 
-func (r *round) getPeer(origin *Origin) *roundPeer {
+func (r *round) ensurePeer(origin *Origin) *roundPeer {
 	if r.peers[origin] == nil {
 		r.peers[origin] = new(roundPeer)
 	}
 	return r.peers[origin]
 }
 
-// readPeer is getPeer without an allocation for the many links that a round never involves.
+// readPeer is ensurePeer without an allocation for the many links that a round never involves.
 func (r *round) readPeer(origin *Origin) roundPeer {
 	if peer := r.peers[origin]; peer != nil {
 		return *peer
@@ -237,7 +237,7 @@ func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bo
 	}
 	current := p.openRound(data)
 	if !isRelayed {
-		current.getPeer(received.origin).hasNamedRound = true
+		current.ensurePeer(received.origin).hasNamedRound = true
 	}
 	if current.voters == nil {
 		p.deferMessage(current, received)

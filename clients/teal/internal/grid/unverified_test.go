@@ -43,7 +43,7 @@ func TestInvalidUnverifiedSumCausesARefusalAndNoBan(t *testing.T) {
 	sendSum := func(kind uint8, data, signedData types.VoteData, isCertificateExpected bool) []Action {
 		t.Helper()
 		f.submitOwnVotes(data)
-		actions := f.receive(f.foreign, kind, f.signForeignSum(data, signedData))
+		actions := f.receiveFrame(f.foreign, kind, f.signForeignSum(data, signedData))
 		if containsAction[Certified](actions) != isCertificateExpected || containsAction[Ban](actions) {
 			t.Fatalf("actions=%v, expected no ban and is_certified=%t", actions, isCertificateExpected)
 		}
@@ -72,8 +72,8 @@ func TestSumsAreVerifiedOnlyForInitialSegmentsAndAfterARefusal(t *testing.T) {
 	if count := f.CountVerifications() - countBefore; count != 0 {
 		t.Errorf("verification_count=%d, expected 0", count)
 	}
-	f.expectFrames(f.receive(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign, wire.KindMemberSum)
-	f.expectFrames(f.receive(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign)
+	f.expectFrames(f.receiveFrame(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign, wire.KindMemberSum)
+	f.expectFrames(f.receiveFrame(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign)
 	f.skipSlots(cautionSlots - 1)
 	f.expectFrames(f.submitOwnVotes(f.getSegmentData(2)), f.foreign, wire.KindMemberSum)
 	f.skipSlots(1)
@@ -87,8 +87,8 @@ func TestInvalidOwnVoteIsFoundWhenTheTotalFails(t *testing.T) {
 	forged.Vote.Data = data
 	f.submitVote(0, data, true)
 	f.submitVote(1, data, true)
-	f.expectFrames(f.receive(f.own, wire.KindPointVote, &forged), f.foreign, wire.KindUnverifiedSum)
-	actions := f.receive(f.foreign, wire.KindUnverifiedSum, f.signForeignSum(data, data))
+	f.expectFrames(f.receiveFrame(f.own, wire.KindPointVote, &forged), f.foreign, wire.KindUnverifiedSum)
+	actions := f.receiveFrame(f.foreign, wire.KindUnverifiedSum, f.signForeignSum(data, data))
 	if !containsAction[Certified](actions) || !containsAction[LogInvalidVote](actions) || containsAction[Ban](actions) {
 		t.Errorf("actions=%v, expected a certificate, a log entry and no ban", actions)
 	}

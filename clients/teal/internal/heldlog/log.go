@@ -121,7 +121,7 @@ func Open(directory string) (*Log, error) {
 func (l *Log) loadClosedVolume(number uint32) (recordCount uint32, err error) {
 	current := l.addVolume(number)
 	err = l.readVolume(number, false, func(record *Record) {
-		current.filter.add(record.GetTransfer().GetSenderNonce())
+		current.filter.addSenderNonce(record.GetTransfer().GetSenderNonce())
 		current.recordCount++
 	})
 	return current.recordCount, err
@@ -216,7 +216,7 @@ func (l *Log) addToFilter(records []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for record := range slices.Chunk(records, RecordSize) {
-		l.volumes[len(l.volumes)-1].filter.add((*Record)(record).GetTransfer().GetSenderNonce())
+		l.volumes[len(l.volumes)-1].filter.addSenderNonce((*Record)(record).GetTransfer().GetSenderNonce())
 	}
 	l.writing = nil
 }
@@ -239,7 +239,7 @@ func (l *Log) Reserve(recordCount int) {
 func (l *Log) Sync() error {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
-	return l.flush()
+	return l.flushPending()
 }
 
 // SyncIfFull is Sync once maxBufferedBytes are waiting. A caller with an unbounded number of records calls it after
@@ -254,7 +254,7 @@ func (l *Log) SyncIfFull() error {
 	return l.Sync()
 }
 
-func (l *Log) flush() error {
+func (l *Log) flushPending() error {
 	l.mutex.Lock()
 	records := l.buffer
 	l.buffer, l.writing = nil, records
@@ -288,96 +288,6 @@ func (l *Log) writeFrame(records []byte) error {
 		return err
 	}
 	return l.startVolume(l.volumes[len(l.volumes)-1].number+1, nil)
-}
-
-func (s *volume) mayContainAny(senderNonces map[types.SenderNonce]bool) bool {
-	for senderNonce := range senderNonces {
-		if s.filter.mayContain(senderNonce) {
-			return true
-		}
-	}
-	return false
-}
-
-// MayContain reports whether the log may have one of senderNonces, without reading from disk.
-func (l *Log) MayContain(senderNonces map[types.SenderNonce]bool) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, records := range [][]byte{l.buffer, l.writing} {
-		for record := range slices.Chunk(records, RecordSize) {
-			if senderNonces[(*Record)(record).GetTransfer().GetSenderNonce()] {
-				return true
-			}
-		}
-	}
-	return slices.ContainsFunc(l.volumes, func(current *volume) bool { return current.mayContainAny(senderNonces) })
-}
-
-// Scan visits every record in the order of Append. A record is valid only during its visit.
-func (l *Log) Scan(visit func(*Record)) error {
-	return l.visitVolumes(func(current *volume, _ bool) error { return l.scanVolume(current, visit) })
-}
-
-// ScanPending is Scan for the records that the head, at height, has not passed. It skips the volumes
-// that an ancestor of the head has passed entirely.
-func (l *Log) ScanPending(height uint64, isPending func(types.SenderNonce) bool, visit func(*Record)) error {
-	return l.visitVolumes(func(current *volume, isActive bool) error {
-		if current.passedHeight != 0 {
-			return nil
-		}
-		if !isActive {
-			current.passedHeight = height
-		}
-		return l.scanVolume(current, func(record *Record) {
-			if isPending(record.GetTransfer().GetSenderNonce()) {
-				current.passedHeight = 0
-				visit(record)
-			}
-		})
-	})
-}
-
-// RevertHead tells ScanPending that the blocks above height have left the head's chain.
-func (l *Log) RevertHead(height uint64) error {
-	return l.visitVolumes(func(current *volume, _ bool) error {
-		if current.passedHeight > height {
-			current.passedHeight = 0
-		}
-		return nil
-	})
-}
-
-// Find is Scan for the records at senderNonces.
-func (l *Log) Find(senderNonces map[types.SenderNonce]bool, visit func(*Record)) error {
-	if !l.MayContain(senderNonces) {
-		return nil
-	}
-	return l.visitVolumes(func(current *volume, _ bool) error {
-		if !current.mayContainAny(senderNonces) {
-			return nil
-		}
-		return l.scanVolume(current, func(record *Record) {
-			if senderNonces[record.GetTransfer().GetSenderNonce()] {
-				visit(record)
-			}
-		})
-	})
-}
-
-// visitVolumes writes the buffer, then calls visit for each volume with fileMutex held. It releases
-// the mutex in between, so that a long scan does not delay an acknowledgement.
-func (l *Log) visitVolumes(visit func(current *volume, isActive bool) error) error {
-	l.fileMutex.Lock()
-	err, volumes := l.flush(), slices.Clone(l.volumes)
-	l.fileMutex.Unlock()
-	for _, current := range volumes {
-		l.fileMutex.Lock()
-		if err == nil && !current.isDeleted {
-			err = visit(current, current == l.volumes[len(l.volumes)-1])
-		}
-		l.fileMutex.Unlock()
-	}
-	return err
 }
 
 // Compact drops the records that are no longer needed from the closed volumes. It reads a volume

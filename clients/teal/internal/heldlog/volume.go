@@ -103,7 +103,7 @@ func getProbes(senderNonce types.SenderNonce) (probes [4]uint64) {
 	return probes
 }
 
-func (f *filter) add(senderNonce types.SenderNonce) {
+func (f *filter) addSenderNonce(senderNonce types.SenderNonce) {
 	if f != nil {
 		for _, probe := range getProbes(senderNonce) {
 			f[probe/64] |= 1 << (probe % 64)

@@ -37,7 +37,7 @@ func (l *link) Ban(cause error) {
 	m := l.manager
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	banned := m.getRemote(l.origin.Entry.GetID())
+	banned := m.ensureRemote(l.origin.Entry.GetID())
 	banned.bannedUntil, banned.bannedClient = time.Now().Add(banSlots*m.slotDuration), wire.GetClientName(l.origin.Entry.Client)
 	if banned.link != nil {
 		m.closeLink(banned.link, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
@@ -107,7 +107,7 @@ func (m *Manager) attachConnection(connection *direct.Connection, sent, received
 	if connection.IsInbound {
 		connection.SendFrame(wire.EncodeFrame(wire.KindLinkState, sent))
 	}
-	other := m.getRemote(entry.GetID())
+	other := m.ensureRemote(entry.GetID())
 	isNew := other.link == nil
 	if isNew {
 		m.createLink(other, &grid.Origin{Entry: entry, Period: received.CollectorPeriod, SentPeriod: sent.CollectorPeriod})
@@ -158,13 +158,13 @@ func (m *Manager) ServeLink(connection *direct.Connection, payload []byte) error
 }
 
 func (m *Manager) canDial(entry *wire.PeerEntry) bool {
-	other := m.getRemote(entry.GetID())
+	other := m.ensureRemote(entry.GetID())
 	return !other.hasLink() && !other.isDialing && m.checkAdmission(entry, false) == nil
 }
 
 // startDial dials entry. With checksMember, the dial fails unless the node is of entry.Member.
 func (m *Manager) startDial(ctx context.Context, entry wire.PeerEntry, checksMember bool) {
-	other := m.getRemote(entry.GetID())
+	other := m.ensureRemote(entry.GetID())
 	other.isDialing = true
 	go m.dialNode(ctx, entry, other, checksMember)
 }

@@ -156,7 +156,7 @@ func (m *Manager) StartSlot() *wire.PeerEntry {
 	return recovered
 }
 
-func (m *Manager) getRemote(id wire.PeerID) *remote {
+func (m *Manager) ensureRemote(id wire.PeerID) *remote {
 	if m.remotes[id] == nil {
 		m.remotes[id] = &remote{member: id.Member}
 	}

@@ -113,7 +113,7 @@ func (m *Manager) takeNextInRotation(member uint64) []*addressbook.Entry {
 func (m *Manager) applySelection(ctx context.Context, selected []*addressbook.Entry, existing []*link) {
 	hasAllLinks := true
 	for _, entry := range selected {
-		current := m.getRemote(entry.GetID())
+		current := m.ensureRemote(entry.GetID())
 		hasAllLinks = hasAllLinks && current.hasLink()
 		if m.canDial(&entry.PeerEntry) {
 			m.startDial(ctx, m.Book.SelectLinkReport(entry, current.failureCount), true)

@@ -18,7 +18,7 @@ import (
 // newJoinedFixture returns a ready node that has the latest checkpoint of server and the blocks after it.
 func newJoinedFixture(t *testing.T, server *fixture) *fixture {
 	f := newFixture(t, server.GetClockSlot())
-	headers, err := server.GetSnapshot().GetHeaders(types.NewPlainPosition(f.adoptCheckpoint(t, server)+1), types.GetMaxPosition(), 64)
+	headers, err := server.EvaluateSnapshot().GetHeaders(types.NewPlainPosition(f.adoptCheckpoint(t, server)+1), types.GetMaxPosition(), 64)
 	testchain.Check(t, err)
 	for _, signed := range headers {
 		block, err := server.store.GetBlock(signed.Header.ComputeRoot())
@@ -118,7 +118,7 @@ func TestHeadersSkipNoBlockWhileTheBackfillReachesThem(t *testing.T) {
 			}
 		})
 	}
-	for child := server.GetSnapshot().Checkpoint; child.Height > 1; {
+	for child := server.EvaluateSnapshot().Checkpoint; child.Height > 1; {
 		block, err := server.store.GetBlock(child.ParentRoot)
 		testchain.Check(t, err)
 		testchain.Check(t, f.store.PutAncestor(child.ComputeRoot(), block))

@@ -58,13 +58,13 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 		testchain.Check(t, server.store.Prune(types.NewPlainPosition(16)))
 		returning.clockSlot.Store(server.GetClockSlot())
 		returning.restartNode(t)
-		if actual := returning.GetSnapshot().State; actual != syncer.StateUpgradeRequired {
+		if actual := returning.EvaluateSnapshot().State; actual != syncer.StateUpgradeRequired {
 			t.Fatalf("state=%s at the start, expected upgrade_required", actual)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), server.Network.GetDuration(8))
 		defer cancel()
 		syncer.New(returning.Chain, servingPorts{server: server}, syncer.SystemClock{}, returning.store, returning.verifier, returning.Logger).Run(ctx)
-		if head := returning.GetSnapshot().GetHead().Header; head != server.builder.Block.Header {
+		if head := returning.EvaluateSnapshot().GetHead().Header; head != server.builder.Block.Header {
 			t.Errorf("head slot=%d, expected %d", head.Position, server.builder.Block.Header.Position)
 		}
 	})
@@ -73,7 +73,7 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	server := newFixture(t, 1)
 	server.importBlocks(t, 12, true)
-	anchor, err := server.GetSnapshot().GetAnchor()
+	anchor, err := server.EvaluateSnapshot().GetAnchor()
 	testchain.Check(t, err)
 	block, err := server.store.GetBlock(anchor.GetAnchorHeader().ComputeRoot())
 	testchain.Check(t, err)
@@ -87,7 +87,7 @@ func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	for epoch, expected := range map[uint64]types.Code{1: types.CodeWrongSetsRoot, 2: ""} {
 		joiner.pin = &options.Pin{Epoch: epoch}
 		err := joiner.Chain.adoptBundle(bundle, new(types.BlockHeader))
-		if slot := joiner.GetSnapshot().GetHead().Header.GetSlot(); types.GetCode(err) != expected || slot != 0 {
+		if slot := joiner.EvaluateSnapshot().GetHead().Header.GetSlot(); types.GetCode(err) != expected || slot != 0 {
 			t.Errorf("pin epoch=%d: error=%v and head slot=%d, expected code=%q and 0", epoch, err, slot, expected)
 		}
 	}
@@ -146,7 +146,7 @@ func TestPassEndsWithTheRecordThatAPeerFinalizedDuringIt(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		observer := passObserver{joiner.Chain, cancel}
 		syncer.New(observer, ports, syncer.SystemClock{}, joiner.store, joiner.verifier, joiner.Logger).Run(ctx)
-		if actual, expected := joiner.GetSnapshot().GetFinalized().Header, server.builder.Block.Header; actual != expected {
+		if actual, expected := joiner.EvaluateSnapshot().GetFinalized().Header, server.builder.Block.Header; actual != expected {
 			t.Errorf("after one pass: finalized position=%d, expected %d", actual.Position, expected.Position)
 		}
 	})

@@ -66,7 +66,7 @@ func (c *ChainService) withLockAndPublish(action func()) {
 	})
 }
 
-func (c *ChainService) stop() { c.withLock(func() { c.isStopped = true }) }
+func (c *ChainService) stopUpdates() { c.withLock(func() { c.isStopped = true }) }
 
 // UpdateChain calls update with exclusive access to the chain and returns its rejection, if any.
 func (c *ChainService) UpdateChain(update func(*chain.Chain) error) (err error) {

@@ -29,12 +29,12 @@ func TestConflictingAnchorIsRefused(t *testing.T) {
 	for _, firstSlot := range []uint64{1, 80} {
 		synctest.Test(t, func(t *testing.T) {
 			intact, server := newConflictingFixtures(t, firstSlot)
-			expected := intact.GetSnapshot().GetFinalized().Header.Position
+			expected := intact.EvaluateSnapshot().GetFinalized().Header.Position
 			var output strings.Builder
 			intact.Logger = slog.New(slog.NewTextHandler(&output, nil))
 			intact.setPeerPort(servingPorts{server: server})
 			intact.runSyncer(t, 6)
-			actual, errorCount := intact.GetSnapshot().GetFinalized().Header.Position, strings.Count(output.String(), "conflicts with the finalized block")
+			actual, errorCount := intact.EvaluateSnapshot().GetFinalized().Header.Position, strings.Count(output.String(), "conflicts with the finalized block")
 			if actual != expected || errorCount != 1 {
 				t.Errorf("first_slot=%d: finalized_slot=%d and error_count=%d, expected %d and 1", firstSlot, actual, errorCount, expected)
 			}
@@ -50,7 +50,7 @@ func TestBackfillFailsAtAConflictWithEarlierHistory(t *testing.T) {
 		intact, server := newConflictingFixtures(t, firstSlot)
 		intact.adoptCheckpoint(t, server)
 		var err error
-		for child := intact.GetSnapshot().GetFinalized().Header; err == nil && child.Height > 1; {
+		for child := intact.EvaluateSnapshot().GetFinalized().Header; err == nil && child.Height > 1; {
 			block, readErr := server.store.GetBlock(child.ParentRoot)
 			testchain.Check(t, readErr)
 			err = intact.store.PutAncestor(child.ComputeRoot(), block)
@@ -103,15 +103,15 @@ func TestAnchorOfAnUntestableServerIsCheckedWithOtherMembers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			intact, server := newConflictingFixtures(t, 80)
-			expected := intact.GetSnapshot().GetFinalized().Header.Position
+			expected := intact.EvaluateSnapshot().GetFinalized().Header.Position
 			if !test.isConflicting {
 				server = newFixture(t, 1)
 				server.importBlocks(t, 100, true)
-				expected = server.GetSnapshot().GetFinalized().Header.Position
+				expected = server.EvaluateSnapshot().GetFinalized().Header.Position
 			}
 			intact.setPeerPort(untestableServerPorts{servingPorts{server: server}, test.peerErrors})
 			intact.runSyncer(t, 6)
-			if actual := intact.GetSnapshot().GetFinalized().Header.Position; actual != expected {
+			if actual := intact.EvaluateSnapshot().GetFinalized().Header.Position; actual != expected {
 				t.Errorf("%s: finalized_slot=%d, expected %d", name, actual, expected)
 			}
 		})
@@ -121,9 +121,9 @@ func TestAnchorOfAnUntestableServerIsCheckedWithOtherMembers(t *testing.T) {
 func TestAnchorWithAnUnfinalizedParentIsAdopted(t *testing.T) {
 	server, returning := newFixture(t, 1), newFixture(t, 1)
 	server.importBlocks(t, 12, true)
-	returning.importBlocks(t, int(server.GetSnapshot().Checkpoint.Height-1), true)
+	returning.importBlocks(t, int(server.EvaluateSnapshot().Checkpoint.Height-1), true)
 	returning.adoptCheckpoint(t, server)
-	for child := returning.GetSnapshot().GetFinalized().Header; returning.store.GetEarliestSlot() > 0; {
+	for child := returning.EvaluateSnapshot().GetFinalized().Header; returning.store.GetEarliestSlot() > 0; {
 		block, err := server.store.GetBlock(child.ParentRoot)
 		testchain.Check(t, err)
 		testchain.Check(t, returning.store.PutAncestor(child.ComputeRoot(), block))

@@ -24,7 +24,7 @@ type idlePorts struct{}
 func (idlePorts) HasBootNodes() bool                    { return false }
 func (idlePorts) ListStatuses() []wire.PeerStatus       { return nil }
 func (idlePorts) ListSilentStatuses() []wire.PeerStatus { return nil }
-func (idlePorts) Penalize(types.EdKey, int, error)      {}
+func (idlePorts) PenalizePeer(types.EdKey, int, error)  {}
 
 func (idlePorts) Start() error                 { return nil }
 func (idlePorts) Close() error                 { return nil }

@@ -287,7 +287,7 @@ func (f *forwardingService) requestRoutes() {
 		return nil
 	})
 	if types.IsRejection(err) {
-		n.Host.Penalize(statuses[0].Key, wire.PenaltyInvalid, err)
+		n.Host.PenalizePeer(statuses[0].Key, wire.PenaltyInvalid, err)
 	}
 }
 

@@ -76,7 +76,7 @@ func TestOrphanedTransferIsForwardedAgainInTheSameSlot(t *testing.T) {
 			f.Forwarder = recorder
 			route := f.builder.SignRoute(wire.RouteNode{PublicKey: types.EdKey{1}})
 			f.Chain.withLock(func() { f.forwarding.keepRoute(route) })
-			f.Chain.addCertificate(&f.builder.Certify()[0])
+			f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 			transfers, competing := f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), senders...), f.builder.Fork()
 			expectSentCount := func(description string, expected int) {
 				t.Helper()
@@ -90,7 +90,7 @@ func TestOrphanedTransferIsForwardedAgainInTheSameSlot(t *testing.T) {
 			f.submitTransfers(t, senders...)
 			testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(transfers[:types.TransferSize])))
 			expectSentCount("before the reorg", 1)
-			viewChange := competing.ExtendAt(types.NewSegmentPosition(1, 1, 1), state.Candidates{Certificates: competing.Certify()}, nil)
+			viewChange := competing.ExtendAt(types.NewSegmentPosition(1, 1, 1), state.Candidates{Certificates: competing.CertifyBlock()}, nil)
 			testchain.Check(t, f.Chain.ImportFetched(viewChange))
 			expectSentCount("after the reorg", 2)
 		})
@@ -107,7 +107,7 @@ func TestNewlyReadyNodeBuildsOnlyWithLinksToAQuorumOrAfterATimeout(t *testing.T)
 		for _, hasLinks := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				f, start := newStreamingFixture(t, 100), time.Now()
-				f.Chain.addCertificate(&f.builder.Certify()[0])
+				f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 				f.submitTransfers(t, 1)
 				f.Host = configuredPeerPorts{servingPorts{server: newStreamingFixture(t, 100)}}
 				expected := f.getSegmentDuration(linkSetupTimeout)

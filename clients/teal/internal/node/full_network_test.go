@@ -130,7 +130,7 @@ func BenchmarkSegmentOfFullNetwork(b *testing.B) {
 			waitForFrame(answerKind)
 		}
 	}
-	if finalized := f.GetSnapshot().GetFinalized().Header; finalized != f.builder.Block.Header {
+	if finalized := f.EvaluateSnapshot().GetFinalized().Header; finalized != f.builder.Block.Header {
 		b.Fatalf("finalized position=%d, expected %d", finalized.Position, f.builder.Block.Header.Position)
 	}
 }

@@ -114,7 +114,7 @@ func (g *GossipService) queueValidated(block *types.SignedBlock, err error) {
 		}
 	} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(block.Header.ParentRoot) == nil {
 		service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), block, n.GetClockSlot())
-		if service.orphans.contains(&block.Header) {
+		if service.orphans.hasBlock(&block.Header) {
 			service.noteMissedBlock(block.Header.ParentRoot, block.Header.Position)
 		}
 	}
@@ -257,7 +257,7 @@ func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err erro
 	defer g.submissionMutex.Unlock()
 	n.cacheOperationChecks(signed)
 	n.Chain.withLock(func() {
-		err = n.GetSnapshot().CheckReady()
+		err = n.EvaluateSnapshot().CheckReady()
 		if err == nil {
 			err = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed})
 		}

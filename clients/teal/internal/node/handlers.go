@@ -131,7 +131,7 @@ func (s *forwardingSession) serveParts(set *wire.PartSet) error {
 		position, s.sentParts = len(s.sentParts), append(s.sentParts, wire.PartSet{BlockRoot: set.BlockRoot, Parts: ssz.NewBitlist(set.Parts.Len())})
 	}
 	sent := s.sentParts[position].Parts
-	for index := range set.Parts.Indices() {
+	for index := range set.Parts.ListIndices() {
 		if sent.Get(index) {
 			continue
 		}

@@ -34,7 +34,7 @@ func TestHandOverWaitsForQueuedTransfersAndForTheCertificateOfABuiltSegment(t *t
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 100)
 		signer := f.attachProposer(t)
-		f.Chain.addCertificate(&f.builder.Certify()[0])
+		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 		f.submitTransfers(t, 1)
 		f.requestSegment(signer, f.builder.Block.Header.Position.GetSuccessor(), 0)
 		built, err := assembleProposal(&takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse)[0].Proposals[0])
@@ -44,7 +44,7 @@ func TestHandOverWaitsForQueuedTransfersAndForTheCertificateOfABuiltSegment(t *t
 		}
 		signed := f.builder.ExtendSlot(built.Body.Transfers).GetSignedHeader()
 		time.AfterFunc(10*time.Millisecond, func() { signer.inbound <- wire.EncodeFrame(wire.KindPublishHeader, &signed) })
-		time.AfterFunc(50*time.Millisecond, func() { f.Chain.addCertificate(&f.builder.Certify()[0]) })
+		time.AfterFunc(50*time.Millisecond, func() { f.Chain.addCertificate(&f.builder.CertifyBlock()[0]) })
 		if duration := f.measureHandOver(); duration != 50*time.Millisecond {
 			t.Errorf("duration=%s, expected the 50 ms until the certificate", duration)
 		}

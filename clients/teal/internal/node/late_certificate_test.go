@@ -16,7 +16,7 @@ func TestCertificateThatArrivesAfterAnOutageIsDueAtOnce(t *testing.T) {
 		for range 2 {
 			testchain.Check(t, f.Chain.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
 		}
-		testchain.Check(t, f.Chain.AddPeerCertificate(&f.builder.Certify()[0]))
+		testchain.Check(t, f.Chain.AddPeerCertificate(&f.builder.CertifyBlock()[0]))
 		parent := f.Chain.chain.SelectParent(uint64(f.GetClockSlot()+1), f.GetTimeMs())
 		if slot := parent.Header.GetSlot(); (slot == certifiedSlot) != isDueExpected {
 			t.Errorf("delay_slots=%d: the parent has slot=%d, expected is_due=%t", delaySlots, slot, isDueExpected)

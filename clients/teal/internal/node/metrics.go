@@ -151,7 +151,7 @@ func toFloat(isTrue bool) float64 {
 }
 
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
-	n, snapshot := c.node, c.node.GetSnapshot()
+	n, snapshot := c.node, c.node.EvaluateSnapshot()
 	var metrics []prometheus.Metric
 	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
 		metrics = append(metrics, prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value))

@@ -53,7 +53,7 @@ func checkMigration(t *testing.T, archivePath string) {
 		f.becomeReady()
 		answers, err := f.Transfers.GetStatuses(t.Context(), ids)
 		testchain.Check(t, err)
-		head, finalized := f.GetSnapshot().GetHead(), f.GetSnapshot().GetFinalized()
+		head, finalized := f.EvaluateSnapshot().GetHead(), f.EvaluateSnapshot().GetFinalized()
 		if head.Header.GetSlot() != 14 || finalized.Header.GetSlot() != 12 || answers[0].Status != pool.StatusFinal ||
 			answers[1] != (pool.Answer{ID: ids[1], Status: pool.StatusPending}) {
 			t.Errorf("start=%d: head slot=%d, finalized slot=%d and answers=%+v, expected 14, 12, final and pending",

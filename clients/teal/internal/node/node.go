@@ -173,7 +173,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { n.Syncer.Run(ctx) })
 	group.Go(func() { n.Links.Run(ctx) })
-	group.Go(func() { newScheduler(n).run(ctx) })
+	group.Go(func() { newScheduler(n).runSlots(ctx) })
 	group.Go(func() { n.watchClock(ctx) })
 	group.Go(func() { n.watchReadiness(ctx) })
 	group.Go(func() { n.logProgress(ctx) })
@@ -184,7 +184,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 // Close closes the ports and the stores. Run and all calls from the API must have returned.
 func (n *Node) Close() error {
-	n.Chain.stop()
+	n.Chain.stopUpdates()
 	err := errors.Join(n.Forwarder.Close(), n.Direct.Close(), n.Host.Close())
 	return errors.Join(err, n.saveAddressBook(), n.heldLog.Close(), n.store.Close())
 }

@@ -212,5 +212,5 @@ func (n *Node) openPorts(bootNodes []wire.PeerEntry) error {
 }
 
 func (n *Node) saveAddressBook() error {
-	return n.store.PutSetting(store.SettingAddressBook, new(n.book.Export()))
+	return n.store.PutSetting(store.SettingAddressBook, new(n.book.ExportEntries()))
 }

@@ -55,7 +55,7 @@ func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Gro
 	}
 }
 
-func (b *orphanBuffer) contains(header *types.BlockHeader) bool {
+func (b *orphanBuffer) hasBlock(header *types.BlockHeader) bool {
 	return slices.ContainsFunc(*b, func(current orphan) bool { return current.block.Header == *header })
 }
 

@@ -98,7 +98,7 @@ func TestDamagedStateCausesAnExitOnlyIfARestartHasAnother(t *testing.T) {
 		f := newFixture(t, 1)
 		f.importBlocks(t, blockCount, true)
 		f.writeDeferredCheckpoint()
-		checkpoint := f.GetSnapshot().Checkpoint
+		checkpoint := f.EvaluateSnapshot().Checkpoint
 		testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "states", fmt.Sprint("checkpoint-", checkpoint.Position)), 0))
 		cause := f.serveDamaged(t, wire.RequestChunks, &wire.ChunksRequest{StateRoot: checkpoint.StateRoot, Indices: []uint64{0}})
 		if (cause != nil) != isExitExpected {

@@ -47,7 +47,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			pruned, archive, joiner := newFixture(t, 1), newFixture(t, 1), newFixture(t, 44)
 			pruned.importBlocks(t, 44, true)
 			archive.importBlocks(t, 44, true)
-			pinned, err := archive.GetSnapshot().GetCheckpoint(1)
+			pinned, err := archive.EvaluateSnapshot().GetCheckpoint(1)
 			testchain.Check(t, errors.Join(err, pruned.store.Prune(types.NewPlainPosition(16))))
 			joiner.pin = &options.Pin{Root: pinned.ComputeRoot(), Epoch: 1}
 			joiner.Chain.withLockAndPublish(func() { joiner.Chain.isPinned = false })
@@ -81,7 +81,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			}
 			ports.server = archive
 			joiner.runSyncer(t, 12)
-			if _, isUnavailable := joiner.Syncer.FindPinUnavailability(); isUnavailable || !joiner.GetSnapshot().IsPinned {
+			if _, isUnavailable := joiner.Syncer.FindPinUnavailability(); isUnavailable || !joiner.EvaluateSnapshot().IsPinned {
 				t.Errorf("has_checkpoint=%t: is_pin_unavailable=%t, expected an established pin", hasCheckpoint, isUnavailable)
 			}
 		})

@@ -34,7 +34,7 @@ func newSubmissionFixture(t *testing.T) *submissionFixture {
 	f.batch = pool.NewBatch(f.Network, transfers[types.TransferSize:])
 	search := &inclusionSearch{ids: f.batch.GetIDs()}
 	f.Chain.withLock(func() {
-		search.start(f.Chain)
+		search.startSearch(f.Chain)
 		_, err := f.Transfers.enqueueBatch(search, f.batch)
 		testchain.Check(t, err)
 	})
@@ -52,7 +52,7 @@ func TestSubmissionIsRetriedWhileFinalityDeletesItsBranch(t *testing.T) {
 	f, done := newSubmissionFixture(t), make(chan struct{})
 	testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error {
 		for range 4 {
-			testchain.Check(t, tree.Import(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), f.GetTimeMs()))
+			testchain.Check(t, tree.Import(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, nil), f.GetTimeMs()))
 		}
 		go func() {
 			defer close(done)

@@ -15,7 +15,7 @@ func TestOnlyALaterRecordOfAProbeEndsReadiness(t *testing.T) {
 	for _, blockCount := range []int{0, 4} {
 		survivor.importBlocks(t, blockCount, true)
 		hasPassed := newPeerHandler(restored.Node).ProbePeer(t.Context(), &wire.PeerStatus{Status: wire.Status{FinalizedHorizon: types.NewPlainPosition(2)}})
-		if isReady := restored.GetSnapshot().IsReady(); hasPassed != (blockCount > 0) || isReady == hasPassed {
+		if isReady := restored.EvaluateSnapshot().IsReady(); hasPassed != (blockCount > 0) || isReady == hasPassed {
 			t.Errorf("block_count=%d: has_passed=%t and is_ready=%t, expected a pass and syncing only with blocks", blockCount, hasPassed, isReady)
 		}
 	}

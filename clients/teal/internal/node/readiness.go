@@ -31,9 +31,9 @@ type expiry struct {
 	cause      string
 }
 
-// GetSnapshot returns the latest snapshot, which is ready only if SYNC-READY-3 says so now. It
+// EvaluateSnapshot returns the latest snapshot, which is ready only if SYNC-READY-3 says so now. It
 // takes no lock that a write or an import can hold (SYNC-RETURN-2).
-func (n *Node) GetSnapshot() *Snapshot {
+func (n *Node) EvaluateSnapshot() *Snapshot {
 	if snapshot := n.loadSnapshot(); n.isEvaluated(snapshot) && n.findDelayCause() == "" {
 		return snapshot
 	}
@@ -88,14 +88,14 @@ func (n *Node) findReturnCause(snapshot *Snapshot) string {
 
 // CheckStillReady returns the error of API-READY-1 unless the node has been ready from the snapshot earlier until now.
 func (n *Node) CheckStillReady(earlier *Snapshot) error {
-	current := n.GetSnapshot()
+	current := n.EvaluateSnapshot()
 	if err := cmp.Or(earlier.CheckReady(), current.CheckReady()); err != nil || current.StateSince.Equal(earlier.StateSince) {
 		return err
 	}
 	return types.Reject("API-READY-1", types.CodeSyncing, "the node was syncing during the request, expected it to stay ready")
 }
 
-// loadSnapshot is GetSnapshot without a new test.
+// loadSnapshot is EvaluateSnapshot without a new test.
 func (n *Node) loadSnapshot() *Snapshot { return n.applyExpiry(n.snapshot.Load()) }
 
 func (n *Node) applyExpiry(snapshot *Snapshot) *Snapshot {
@@ -138,7 +138,7 @@ func (n *Node) watchReadiness(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			n.GetSnapshot()
+			n.EvaluateSnapshot()
 		}
 	}
 }

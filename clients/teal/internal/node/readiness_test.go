@@ -27,7 +27,7 @@ func TestReadinessExpiresWhileTheLedgerIsLocked(t *testing.T) {
 	for slot := range int64(7) {
 		f.clockSlot.Store(slot)
 		f.lastTickSlot.Store(slot)
-		if actual := f.GetSnapshot().IsReady(); actual != (slot <= 4) {
+		if actual := f.EvaluateSnapshot().IsReady(); actual != (slot <= 4) {
 			t.Errorf("is_ready=%t after %d slots, expected %t", actual, slot, !actual)
 		}
 	}
@@ -44,7 +44,7 @@ func TestDelayedStatusesDoNotKeepANodeReady(t *testing.T) {
 		status := wire.Status{ClockMs: uint64(f.Network.GetSlotStartMs(10 - ageSlots)), Head: f.builder.Block.Header}
 		f.Host = statusPorts{statuses: []wire.PeerStatus{{Status: status, Member: 1, IsLive: true}}}
 		f.becomeReady()
-		if actual := f.GetSnapshot().IsReady(); actual != isReadyExpected {
+		if actual := f.EvaluateSnapshot().IsReady(); actual != isReadyExpected {
 			t.Errorf("age_slots=%d: is_ready=%t, expected %t", ageSlots, actual, isReadyExpected)
 		}
 	}
@@ -81,7 +81,7 @@ func TestLongWaitBehindShortHoldsOfTheLedgerEndsReadiness(t *testing.T) {
 	}
 	f.Chain.mutex.Unlock()
 	waiter.Wait()
-	if f.GetSnapshot().IsReady() {
+	if f.EvaluateSnapshot().IsReady() {
 		t.Error("is_ready=true after a wait of 5 slots, expected false")
 	}
 }

@@ -37,7 +37,7 @@ func TestReorgWhileSyncingIsReportedWithTheNextHead(t *testing.T) {
 
 // adoptCheckpoint performs a checkpoint sync to the latest checkpoint of source.
 func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uint64) {
-	anchor, err := source.GetSnapshot().GetAnchor()
+	anchor, err := source.EvaluateSnapshot().GetAnchor()
 	testchain.Check(t, err)
 	block, err := source.store.GetBlock(anchor.GetAnchorHeader().ComputeRoot())
 	testchain.Check(t, err)
@@ -76,7 +76,7 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 	f.clockSlot.Store(12)
 	f.lastTickSlot.Store(12)
 	anchorSlot := f.adoptCheckpoint(t, source)
-	childRoot, err := source.GetSnapshot().GetRootAt(types.NewPlainPosition(anchorSlot + 1))
+	childRoot, err := source.EvaluateSnapshot().GetRootAt(types.NewPlainPosition(anchorSlot + 1))
 	testchain.Check(t, err)
 	child, err := source.store.GetBlock(childRoot)
 	testchain.Check(t, err)

@@ -24,8 +24,8 @@ func newRetainingFixture(t *testing.T, edits ...func(*types.Genesis)) *fixture {
 
 func (f *fixture) expectRetention(t *testing.T, description string, expectedSlot uint64) {
 	t.Helper()
-	newScheduler(f.Node).runEpochMaintenance(f.GetSnapshot())
-	if limit, earliest := f.GetRetentionSlot(f.GetSnapshot()), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit || earliest+1 < limit {
+	newScheduler(f.Node).runEpochMaintenance(f.EvaluateSnapshot())
+	if limit, earliest := f.GetRetentionSlot(f.EvaluateSnapshot()), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit || earliest+1 < limit {
 		t.Errorf("%s: retention limit=%d and earliest_slot=%d, expected %d and that or the slot before", description, limit, earliest, expectedSlot)
 	}
 }
@@ -73,8 +73,8 @@ func TestReturningNodeBackfillsAStallWithinItsRetention(t *testing.T) {
 				returning.clockSlot.Store(server.clockSlot.Load())
 				returning.lastTickSlot.Store(server.clockSlot.Load())
 				returning.adoptCheckpoint(t, server)
-				returning.runSyncerUntil(t, server, func() bool { return returning.GetRetentionSlot(returning.GetSnapshot()) > 0 })
-				limit := returning.GetRetentionSlot(returning.GetSnapshot())
+				returning.runSyncerUntil(t, server, func() bool { return returning.GetRetentionSlot(returning.EvaluateSnapshot()) > 0 })
+				limit := returning.GetRetentionSlot(returning.EvaluateSnapshot())
 				if earliest := returning.store.GetEarliestSlot(); limit >= stallStart || earliest > limit {
 					t.Errorf("backfill_slot=%d and earliest_slot=%d, expected both before the stall at slot=%d", limit, earliest, stallStart)
 				}
@@ -99,5 +99,5 @@ func (f *fixture) runSyncerUntil(t *testing.T, server *fixture, isDone func() bo
 			return
 		}
 	}
-	t.Fatalf("the syncer has not finished: state=%s, earliest_slot=%d", f.GetSnapshot().State, f.store.GetEarliestSlot())
+	t.Fatalf("the syncer has not finished: state=%s, earliest_slot=%d", f.EvaluateSnapshot().State, f.store.GetEarliestSlot())
 }

@@ -171,7 +171,7 @@ func (r *roundTripService) requestTime(ctx context.Context, key types.EdKey) (ti
 
 // listAnswered returns the sessions among waiting for which the clock has reached the answers of over a third of the stake.
 func (r *roundTripService) listAnswered(waiting []*waitingSigner) (sessions []*signerSession) {
-	n, snapshot, nowMs := r.node, r.node.GetSnapshot(), r.node.GetTimeMs()
+	n, snapshot, nowMs := r.node, r.node.EvaluateSnapshot(), r.node.GetTimeMs()
 	if !snapshot.IsReady() || snapshot.HighestSlot > 0 && n.Network.GetSlotStartMs(int64(snapshot.HighestSlot)) > nowMs {
 		return nil
 	}

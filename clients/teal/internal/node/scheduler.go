@@ -39,7 +39,7 @@ func newScheduler(n *Node) *scheduler {
 	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore}
 }
 
-func (s *scheduler) run(ctx context.Context) {
+func (s *scheduler) runSlots(ctx context.Context) {
 	phases := []struct {
 		offset slotTimer
 		run    func()

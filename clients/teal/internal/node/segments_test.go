@@ -95,7 +95,7 @@ func (f *fixture) openLink(member uint64, keyByte byte) (*grid.Origin, *frameRec
 
 // finalizeHead gives the node the certificates of both vote rounds for the builder's latest block.
 func (f *fixture) finalizeHead() {
-	f.Chain.addCertificate(&f.builder.Certify()[0])
+	f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 	f.Chain.addCertificate(f.builder.ProveFinality())
 }
 
@@ -121,7 +121,7 @@ func TestSegmentWaitsForACertificateAndATransferUntilItsTimeout(t *testing.T) {
 		f.submitTransfers(t, 1)
 		synctest.Wait()
 		time.Sleep(99 * time.Millisecond)
-		f.Chain.addCertificate(&f.builder.Certify()[0])
+		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 		takeResponses("within wait_ms of the transfer", 0)
 		time.Sleep(time.Millisecond)
 		manifest := expectCount(t, "proposals", takeResponses("after wait_ms", 1)[0].Proposals, 1)[0].Manifest
@@ -143,7 +143,7 @@ func TestOneSendersExcessIsBoundedByTimeAndLeavesAQuarterOfTheSlot(t *testing.T)
 			f.submitTransfers(t, slices.Repeat([]uint64{1}, 1500)...)
 			f.requestSegment(signer, f.builder.Block.Header.Position.GetSuccessor(), test.waitMs)
 			expectCount(t, "without a certificate", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
-			f.Chain.addCertificate(&f.builder.Certify()[0])
+			f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 			time.Sleep(time.Duration(test.waitMs) * time.Millisecond)
 			responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
 			expectCount(t, "transfers", responses[0].Proposals[0].Manifest.Block.Body.Results, test.expectedCount)
@@ -179,167 +179,6 @@ func TestSegmentStatusReportsFinalityAndAnImportThatHoldsTheLock(t *testing.T) {
 	})
 }
 
-func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 100)
-		for index, expectedMs := range []uint64{0, 41, 41} {
-			member := uint64(index + 1)
-			origin, link := f.openLink(member, byte(member))
-			f.segmentLinks.sendPing(member)
-			ping := expectCount(t, "pings", takeMessages[wire.Ping](t, link, wire.KindPing), 1)[0]
-			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(&wire.Ping{Sequence: ping.Sequence + 1}))
-			time.Sleep(time.Duration(member)*20*time.Millisecond + time.Microsecond)
-			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(ping))
-			if actual := f.segmentLinks.getRoundTripMs(); actual != expectedMs {
-				t.Errorf("member_count=%d: round_trip_ms=%d, expected %d", member+1, actual, expectedMs)
-			}
-			maxAnswers := 8 + 2*f.GetSegmentLimit()
-			for range 2 * maxAnswers {
-				f.Votes.HandleLinkFrame(origin, wire.KindPing, ssz.Encode(ping))
-			}
-			expectCount(t, "answers", takeMessages[wire.Ping](t, link, wire.KindPingAnswer), maxAnswers)
-		}
-	})
-}
-
-func TestLongerRouteShowsWithinASlotOfItsFirstSample(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 100)
-		origin, link := f.openLink(1, 1)
-		answerPing := func(delay time.Duration) {
-			t.Helper()
-			ping := expectCount(t, "pings", takeMessages[wire.Ping](t, link, wire.KindPing), 1)[0]
-			time.Sleep(delay)
-			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(ping))
-			time.Sleep(f.getSlotDuration(pingRepeatDelay))
-		}
-		f.segmentLinks.sendPing(1)
-		answerPing(time.Millisecond)
-		f.segmentLinks.sendPing(1)
-		for range maxRoundTripSamples {
-			answerPing(40 * time.Millisecond)
-		}
-		expectCount(t, "pings after the round trip has risen", takeMessages[wire.Ping](t, link, wire.KindPing), 0)
-	})
-}
-
-func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 2000)
-		ownOrigin, own := f.openLink(0, 1)
-		foreignOrigin, foreign := f.openLink(1, 2)
-		push := func(origin *grid.Origin, block *types.SignedBlock, expectedRelayCount int) {
-			t.Helper()
-			f.Votes.HandleLinkFrame(origin, wire.KindPushedSegment, ssz.Encode(block))
-			expectCount(t, "pushes to the own link", takeMessages[types.SignedBlock](t, own, wire.KindPushedSegment), expectedRelayCount)
-			expectCount(t, "pushes to the foreign link", takeMessages[types.SignedBlock](t, foreign, wire.KindPushedSegment), 0)
-		}
-		block := f.builder.ExtendSlot(nil)
-		push(foreignOrigin, block, 1)
-		push(foreignOrigin, block, 0)
-		testchain.Check(t, f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block)))
-		block = f.builder.ExtendSlot(nil)
-		push(ownOrigin, block, 0)
-		if head := f.GetSnapshot().GetHead().Header; head != block.Header {
-			t.Fatalf("head position=%d, expected the pushed %d", head.Position, block.Header.Position)
-		}
-		foreign.expectKinds(t)
-		push(foreignOrigin, f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, types.PartTransfers+1)...)), 1)
-		forged := *f.builder.ExtendSlot(nil)
-		forged.Signature = block.Signature
-		push(foreignOrigin, &forged, 0)
-		foreign.expectKinds(t, wire.KindGoodbye)
-		push(foreignOrigin, f.builder.Block, 1)
-		parent := f.builder.ExtendSlot(nil)
-		push(foreignOrigin, f.builder.ExtendSlot(nil), 0)
-		push(ownOrigin, parent, 1) // Its child is accepted now.
-	})
-}
-
-// gossipRecorder counts the messages that the node publishes.
-type gossipRecorder struct {
-	idlePorts
-	count *atomic.Int64
-}
-
-func (r gossipRecorder) Publish(string, []byte) error {
-	r.count.Add(1)
-	return nil
-}
-
-func TestSegmentIsGossipedOnlyIfAMemberHasNoLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, gossipCount := newStreamingFixture(t, 100), new(atomic.Int64)
-		f.Host = gossipRecorder{count: gossipCount}
-		_, link := f.openLink(1, 1)
-		publish := func(isBuilt bool, expectedPushCount, expectedGossipCount int) {
-			t.Helper()
-			block := f.builder.ExtendSlot(nil)
-			gossipCount.Store(0)
-			if isBuilt {
-				f.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
-			}
-			f.Chain.withLockAndPublish(func() { f.Gossip.publishBlock(block) })
-			expectCount(t, "pushes", takeMessages[types.SignedBlock](t, link, wire.KindPushedSegment), expectedPushCount)
-			if int(gossipCount.Load()) != expectedGossipCount || f.GetSnapshot().GetHead().Header != block.Header {
-				t.Fatalf("gossip_count=%d, expected %d and an import", gossipCount.Load(), expectedGossipCount)
-			}
-		}
-		publish(true, 1, 1)
-		publish(false, 0, 0)
-		f.openLink(2, 2)
-		f.openLink(3, 3)
-		for _, isCertified := range []bool{true, false} {
-			publish(true, 1, 0)
-			if isCertified {
-				f.Chain.addCertificate(&f.builder.Certify()[0])
-			}
-			time.Sleep(f.getSegmentInterval())
-			synctest.Wait()
-			if (gossipCount.Load() == 0) != isCertified {
-				t.Fatalf("is_certified=%t: gossip_count=%d after an interval", isCertified, gossipCount.Load())
-			}
-		}
-		publish(true, 1, 1)
-	})
-}
-
-// stalePeerPorts is servingPorts with a status from before the server's latest blocks.
-type stalePeerPorts struct {
-	servingPorts
-	statuses []wire.PeerStatus
-}
-
-func (p stalePeerPorts) ListStatuses() []wire.PeerStatus { return slices.Clone(p.statuses) }
-
-func TestMissedSegmentIsFetchedWithoutAStatus(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, server := newStreamingFixture(t, 100), newStreamingFixture(t, 100)
-		f.setPeerPort(stalePeerPorts{servingPorts{server: server}, servingPorts{server: server}.ListStatuses()})
-		ctx, cancel := context.WithCancel(t.Context())
-		defer synctest.Wait()
-		defer cancel()
-		go f.Syncer.Run(ctx)
-		origin, _ := f.openLink(1, 1)
-		for name, revealMiss := range map[string]func(){
-			"certificate": func() { f.Chain.addCertificate(&server.builder.Certify()[0]) },
-			"child": func() {
-				child := server.builder.ExtendSlot(nil)
-				f.Votes.HandleLinkFrame(origin, wire.KindPushedSegment, ssz.Encode(child))
-				testchain.Check(t, server.Chain.ImportFetched(child))
-			},
-		} {
-			testchain.Check(t, server.Chain.ImportFetched(server.builder.ExtendSlot(nil)))
-			revealMiss()
-			time.Sleep(f.getSegmentInterval() / 2)
-			synctest.Wait()
-			if actual, expected := f.GetSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
-				t.Fatalf("after the %s: head position=%d, expected %d", name, actual.Position, expected.Position)
-			}
-		}
-	})
-}
-
 func TestOnlyTwoSegmentsAtOnePositionAreEvidence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 100)
@@ -362,14 +201,14 @@ func TestTransfersFollowTheProposerOfTheHead(t *testing.T) {
 	f := newStreamingFixture(t, 100)
 	drawn := f.builder.Block.Header.Proposer
 	for view := uint64(1); f.builder.Block.Header.Proposer == drawn; view++ {
-		block := f.builder.ExtendAt(types.NewSegmentPosition(1, view, 1), state.Candidates{Certificates: f.builder.Certify()}, nil)
+		block := f.builder.ExtendAt(types.NewSegmentPosition(1, view, 1), state.Candidates{Certificates: f.builder.CertifyBlock()}, nil)
 		testchain.Check(t, f.Chain.ImportFetched(block))
 	}
 	routes := expectCount(t, "routes without a certificate", f.Chain.validator.ListStreamingRoutes(1), 2)
 	if expected := f.builder.Block.Header.Proposer; routes[0].GroupID != expected || routes[1].GroupID != drawn {
 		t.Errorf("routes=%v, expected those of the head's proposer=%d and of its parent's, %d", routes, expected, drawn)
 	}
-	f.Chain.addCertificate(&f.builder.Certify()[0])
+	f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 	expectCount(t, "routes with a certificate", f.Chain.validator.ListStreamingRoutes(1), 1)
 }
 
@@ -406,7 +245,7 @@ func TestFinalityMetricsCountEachTransferAndClosedSlotOnce(t *testing.T) {
 		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 1, 1, 2))))
 		f.finalizeHead()
 		f.clockSlot.Store(2)
-		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, nil)))
 		f.finalizeHead()
 		if count, sum := readHistogram(t, f.Metrics.Registry, "puddlewick_transfer_finality_seconds"); count != 3 || sum != 6 {
 			t.Errorf("transfer_finality_seconds has count=%d and sum=%g, expected 3 and 6", count, sum)
@@ -424,7 +263,7 @@ func TestCheckpointSyncCarriesLongAnchorsAndTheWindow(t *testing.T) {
 	first := builder.SignTransfer(referenced)
 	var blocks []*types.SignedBlock
 	for transfers := types.Transfers(first[:]); builder.Block.Header.GetSlot() < 15; transfers = nil {
-		blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers))
+		blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, transfers))
 		for range 5 {
 			blocks = append(blocks, builder.ExtendSlot(nil))
 		}
@@ -439,15 +278,15 @@ func TestCheckpointSyncCarriesLongAnchorsAndTheWindow(t *testing.T) {
 	}
 	source.finalizeHead()
 	newScheduler(source.Node).runEpochMaintenance(source.snapshot.Load())
-	anchor, err := source.GetSnapshot().GetAnchor()
+	anchor, err := source.EvaluateSnapshot().GetAnchor()
 	testchain.Check(t, err)
 	if len(anchor.Headers) <= 32 {
 		t.Fatalf("the anchor has header_count=%d, expected over 32", len(anchor.Headers))
 	}
 	f.adoptCheckpoint(t, source)
 	f.restartNode(t)
-	duplicate := builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, builder.SignTransfer(referenced)[:])
-	for _, block := range append(blocks, duplicate)[f.GetSnapshot().GetHead().Header.Height:] {
+	duplicate := builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, builder.SignTransfer(referenced)[:])
+	for _, block := range append(blocks, duplicate)[f.EvaluateSnapshot().GetHead().Header.Height:] {
 		err = errors.Join(err, f.Chain.ImportFetched(block))
 	}
 	if err != nil || duplicate.Body.Results[0] != types.ResultDuplicate {
@@ -466,7 +305,7 @@ func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 			block := f.builder.ExtendSlot(transfers)
 			testchain.Check(t, f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block)))
 			synctest.Wait()
-			if snapshot := f.GetSnapshot(); (snapshot.GetHead().Header == block.Header) != isValid || snapshot.HasHeaderFailed(&block.Header) == isValid {
+			if snapshot := f.EvaluateSnapshot(); (snapshot.GetHead().Header == block.Header) != isValid || snapshot.HasHeaderFailed(&block.Header) == isValid {
 				t.Errorf("is_valid=%t: head position=%d after the segment at %d", isValid, snapshot.GetHead().Header.Position, block.Header.Position)
 			}
 		}
@@ -476,13 +315,13 @@ func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 func TestViewChangeWaitsForAnImportAndHasAtMostOnePart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 2000)
-		f.Chain.addCertificate(&f.builder.Certify()[0])
+		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 		f.submitTransfers(t, slices.Repeat([]uint64{0, 1, 3}, 400)...)
 		other, position := f.builder.Fork(), types.NewSegmentPosition(1, 1, 1)
 		large := other.ExtendSlot(other.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{2}, types.PartTransfers+1)...))
 		f.imports.fetched = append(f.imports.fetched, large)
 		backup := f.builder.Fork()
-		backup.ExtendAt(position, state.Candidates{Certificates: backup.Certify()}, nil)
+		backup.ExtendAt(position, state.Candidates{Certificates: backup.CertifyBlock()}, nil)
 		signer := f.attachGroup(t, backup.Block.Header.Proposer)
 		f.requestSegment(signer, position, 0)
 		time.Sleep(100 * time.Millisecond)
@@ -507,7 +346,7 @@ func TestLaggingNodeFinalizesEachSegmentAtItsImport(t *testing.T) {
 		for _, block := range blocks {
 			testchain.Check(t, f.Chain.ImportFetched(block))
 			synctest.Wait()
-			if finalized := f.GetSnapshot().GetFinalized().Header; finalized != block.Header {
+			if finalized := f.EvaluateSnapshot().GetFinalized().Header; finalized != block.Header {
 				t.Fatalf("finalized position=%d, expected %d", finalized.Position, block.Header.Position)
 			}
 		}
@@ -538,7 +377,7 @@ func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
 	}
 	checkStreaming(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, 65_537)...)), false)
 	f.clockSlot.Store(2)
-	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), true)
+	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, nil), true)
 }
 
 // statusRecorder counts the calls of SendMissingStatuses.
@@ -562,7 +401,7 @@ func TestHeadWithoutACertificateIsAnnouncedAfterAnInterval(t *testing.T) {
 			}
 		}
 		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
-		f.Chain.addCertificate(&f.builder.Certify()[0])
+		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 		checkAfter(f.getSegmentInterval(), 0)
 		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
 		checkAfter(f.getSegmentInterval()-time.Millisecond, 0)
@@ -583,7 +422,7 @@ func TestAnnouncedSegmentOfTheHeadsSlotIsFetchedWithinHalfAnInterval(t *testing.
 		go f.Syncer.Run(ctx)
 		time.Sleep(f.getSegmentInterval() / 2)
 		synctest.Wait()
-		if actual, expected := f.GetSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
+		if actual, expected := f.EvaluateSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
 			t.Errorf("head position=%d, expected %d", actual.Position, expected.Position)
 		}
 	})

@@ -19,7 +19,7 @@ func newDamagedIndexFixture(t *testing.T, earliestSlot uint64, status pool.Statu
 	const flushBlockCount = 128 // With fewer blocks, FlushIndex keeps the rows in memory.
 	f := newFixture(t, flushBlockCount+4)
 	importCertified := func(transfers types.Transfers) {
-		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, transfers)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, transfers)))
 	}
 	for range flushBlockCount - 3 {
 		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
@@ -92,11 +92,11 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 func TestDamagedSenderIndexRowIsReportedIfTheHeadChangesDuringTheSearch(t *testing.T) {
 	f, transfers := newDamagedIndexFixture(t, 8, pool.StatusIncluded)
 	search := &inclusionSearch{ids: pool.NewBatch(f.Network, transfers).GetIDs()}
-	f.Chain.withLock(func() { search.start(f.Chain) })
+	f.Chain.withLock(func() { search.startSearch(f.Chain) })
 	testchain.Check(t, search.readBlocks(t.Context(), f.Transfers.missVerifier))
 	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
 	var err error
-	f.Chain.withLock(func() { _, err = search.finish(f.Chain) })
+	f.Chain.withLock(func() { _, err = search.finishSearch(f.Chain) })
 	if !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
 	}

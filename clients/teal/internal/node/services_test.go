@@ -81,7 +81,7 @@ func TestOrphanBufferTakesOnlySignedBlocksAndEachOnce(t *testing.T) {
 		}
 	}
 	testchain.Check(t, f.Chain.ImportFetched(parent))
-	if head := f.GetSnapshot().GetHead(); head.Header != child.Header {
+	if head := f.EvaluateSnapshot().GetHead(); head.Header != child.Header {
 		t.Errorf("head slot=%d, expected the orphan's", head.Header.Position)
 	}
 }

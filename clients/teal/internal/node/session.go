@@ -153,7 +153,7 @@ func (s *signerSession) requireGroup(groupID uint64) error {
 
 func (s *signerSession) submitVote(submitted *wire.SubmittedVote) error {
 	err := s.requireGroup(submitted.Vote.GroupID)
-	if err == nil && s.node.GetSnapshot().IsReady() {
+	if err == nil && s.node.EvaluateSnapshot().IsReady() {
 		s.node.Votes.handleEvent(grid.VoteSubmitted{Origin: s.origin, Vote: submitted})
 	}
 	return err
@@ -183,7 +183,7 @@ func (s *signerSession) submitRoute(route *wire.SignedRoute) error {
 // admitRequest reports whether a build or a confirmation for slot is served, and counts it if so.
 func (s *signerSession) admitRequest(kind uint8, slot uint64) bool {
 	n := s.node
-	return n.isCurrentSlot(slot) && n.isReadyForSigners(n.GetSnapshot()) && n.signers.takeQuota(quotaKey{s.origin.GroupID, kind, n.GetClockSlot()})
+	return n.isCurrentSlot(slot) && n.isReadyForSigners(n.EvaluateSnapshot()) && n.signers.takeQuota(quotaKey{s.origin.GroupID, kind, n.GetClockSlot()})
 }
 
 func (s *signerSession) startBuild(request *wire.BuildRequest) error {

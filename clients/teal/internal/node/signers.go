@@ -239,7 +239,7 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 		}
 	}
 	// The state and the clock are read after the fsync of sendCertified (SYNC-RETURN-2).
-	proposalSlots, snapshot, nowMs := s.listProposalSlots(), n.GetSnapshot(), n.GetTimeMs()
+	proposalSlots, snapshot, nowMs := s.listProposalSlots(), n.EvaluateSnapshot(), n.GetTimeMs()
 	state := n.getSignerState(snapshot)
 	if state != syncer.StateReady {
 		clear(proposalSlots)

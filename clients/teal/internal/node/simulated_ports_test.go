@@ -128,7 +128,7 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 	var frames []simulation.Frame
 	done := make(chan struct{})
 	handleResponse := func(response []simulation.Frame, failure error) {
-		s.process.call(func() {
+		s.process.callInBubble(func() {
 			frames, err = response, failure
 			close(done)
 		})
@@ -189,7 +189,7 @@ func (s *simulatedPorts) Publish(topic string, data []byte) error {
 	return nil
 }
 
-func (s *simulatedPorts) Penalize(key types.EdKey, _ int, cause error) {
+func (s *simulatedPorts) PenalizePeer(key types.EdKey, _ int, cause error) {
 	s.process.addOutput(func() { s.process.Host.BanPeer(s.findPeer(key), cause) }, "ban", key)
 }
 

@@ -165,16 +165,16 @@ func (p *process) readClock() int64 {
 	return p.callUnixMs.Load() - p.callTime.Load() + time.Now().UnixMilli()
 }
 
-// call runs action in the bubble and waits until every goroutine there is blocked.
-func (p *process) call(action func()) {
+// callInBubble runs action in the bubble and waits until every goroutine there is blocked.
+func (p *process) callInBubble(action func()) {
 	p.calls <- action
 	<-p.returned
 	p.flushOutputs()
 }
 
-func (p *process) spawn(action func()) { p.call(func() { go action() }) }
+func (p *process) spawnInBubble(action func()) { p.callInBubble(func() { go action() }) }
 
-func (p *process) Tick() { p.call(p.checkTreeSize) }
+func (p *process) Tick() { p.callInBubble(p.checkTreeSize) }
 
 func (p *process) checkTreeSize() {
 	if err := p.imports.checkTreeSize(); err != nil {
@@ -188,16 +188,18 @@ func (p *process) Close() {
 }
 
 func (p *process) HandlePeerConnected(peer int) {
-	p.call(func() {
+	p.callInBubble(func() {
 		p.ports.setPeer(peer, &wire.PeerStatus{})
 		p.ports.sendStatus(peer)
 	})
 }
 
-func (p *process) HandlePeerDisconnected(peer int) { p.call(func() { p.ports.setPeer(peer, nil) }) }
+func (p *process) HandlePeerDisconnected(peer int) {
+	p.callInBubble(func() { p.ports.setPeer(peer, nil) })
+}
 
 func (p *process) HandleStatus(peer int, data []byte) {
-	p.call(func() {
+	p.callInBubble(func() {
 		status, err := types.Decode[wire.Status](data)
 		if err != nil {
 			p.Host.Fail(err)
@@ -209,7 +211,7 @@ func (p *process) HandleStatus(peer int, data []byte) {
 }
 
 func (p *process) HandleSynced(peer int) {
-	p.call(func() {
+	p.callInBubble(func() {
 		p.ports.mutex.Lock()
 		defer p.ports.mutex.Unlock()
 		p.ports.peers[peer].IsEstablished = true
@@ -217,7 +219,7 @@ func (p *process) HandleSynced(peer int) {
 }
 
 func (p *process) HandleCertificate(peer int, data []byte) {
-	p.call(func() {
+	p.callInBubble(func() {
 		certificate, err := types.Decode[types.Certificate](data)
 		if err != nil {
 			p.Host.Fail(err)
@@ -232,19 +234,19 @@ func (p *process) HandleCertificate(peer int, data []byte) {
 func (p *process) HandleLinkOpened(peer int) {
 	entry := wire.PeerEntry{PublicKey: p.Peers[peer].PublicKey, Member: p.Peers[peer].Member}
 	p.links[peer] = &grid.Origin{Endpoint: simulatedLink{p, peer}, Entry: entry, Period: 1, SentPeriod: 1}
-	p.call(func() { p.node.Votes.OpenLink(p.links[peer]) })
+	p.callInBubble(func() { p.node.Votes.OpenLink(p.links[peer]) })
 }
 
 func (p *process) HandleLinkClosed(peer int) {
-	p.call(func() { p.node.Votes.CloseLink(p.links[peer]) })
+	p.callInBubble(func() { p.node.Votes.CloseLink(p.links[peer]) })
 }
 
 func (p *process) HandleLinkFrame(peer int, frame simulation.Frame) {
-	p.call(func() { p.node.Votes.HandleLinkFrame(p.links[peer], frame.Kind, frame.Payload) })
+	p.callInBubble(func() { p.node.Votes.HandleLinkFrame(p.links[peer], frame.Kind, frame.Payload) })
 }
 
 func (p *process) HandleGossip(_ int, topic string, data []byte, report func(simulation.Verdict)) {
-	p.spawn(func() {
+	p.spawnInBubble(func() {
 		verdict := simulation.Accept
 		if err := p.node.Gossip.ValidateGossip(topic, data); gossip.IsIgnored(err) {
 			verdict = simulation.Ignore
@@ -256,7 +258,7 @@ func (p *process) HandleGossip(_ int, topic string, data []byte, report func(sim
 }
 
 func (p *process) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
-	p.call(func() {
+	p.callInBubble(func() {
 		var frames []simulation.Frame
 		err := newPeerHandler(p.node).ServeRequest(request.Kind, request.Payload, func(source io.Reader, _ int) error {
 			payload, err := io.ReadAll(source)
@@ -273,7 +275,7 @@ func (p *process) HandleRequest(_ int, request simulation.Frame, respond func([]
 }
 
 func (p *process) HandleTransferBatch(peer int, batch []byte) {
-	p.call(func() {
+	p.callInBubble(func() {
 		if err := p.node.candidates.receiveBatch(p.Peers[peer].Member, append([]byte(nil), batch...)); err != nil {
 			p.Host.Fail(err)
 		}
@@ -281,7 +283,7 @@ func (p *process) HandleTransferBatch(peer int, batch []byte) {
 }
 
 func (p *process) SubmitTransfer(transfer []byte, acknowledge func()) {
-	p.call(func() {
+	p.callInBubble(func() {
 		if answers, err := p.node.Transfers.SubmitTransfers(context.Background(), transfer); types.IsFatal(err) {
 			p.Host.Fail(err)
 		} else if err == nil && answers[0].Err == nil {
@@ -300,7 +302,7 @@ func (p *process) Observe() simulation.Observation {
 }
 
 func (p *process) GetMemoryBytes() (total uint64) {
-	p.call(func() {
+	p.callInBubble(func() {
 		for name, usage := range p.node.MeasureMemory() {
 			switch name {
 			case "signature_caches", "index_buffer": // These are meant to fill up.
@@ -345,7 +347,7 @@ func (s *simulatedSigner) ReadFrame() (uint8, []byte, error) {
 }
 
 func (p *process) HandleSignerConnected(connection int, identity simulation.Signer) {
-	p.call(func() {
+	p.callInBubble(func() {
 		signer := &simulatedSigner{process: p, connection: connection,
 			entry: wire.PeerEntry{PublicKey: identity.PublicKey, Member: identity.Member}, frames: make(chan simulation.Frame, 1)}
 		signer.ctx, signer.cancel = context.WithCancel(context.Background())
@@ -359,7 +361,7 @@ func (p *process) HandleSignerConnected(connection int, identity simulation.Sign
 }
 
 func (p *process) HandleSignerFrame(connection int, frame simulation.Frame) {
-	p.call(func() {
+	p.callInBubble(func() {
 		select {
 		case p.signers[connection].frames <- frame:
 		default:
@@ -369,7 +371,7 @@ func (p *process) HandleSignerFrame(connection int, frame simulation.Frame) {
 }
 
 func (p *process) HandleSignerDisconnected(connection int) {
-	p.call(func() {
+	p.callInBubble(func() {
 		p.signers[connection].Abort()
 		delete(p.signers, connection)
 	})

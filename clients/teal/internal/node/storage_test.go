@@ -95,7 +95,7 @@ func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	var cause error
 	f.Exit = func(err error) { cause = err }
 	testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "blocks", "00000000.log"), 0))
-	request := ssz.Encode(&wire.AncestorsRequest{Root: f.GetSnapshot().GetFinalized().Root, Count: 1})
+	request := ssz.Encode(&wire.AncestorsRequest{Root: f.EvaluateSnapshot().GetFinalized().Root, Count: 1})
 	err := newPeerHandler(f.Node).ServeRequest(wire.RequestAncestors, request, nil)
 	if cause != nil || !errors.Is(err, wire.ErrUnavailable) {
 		t.Errorf("exit cause=%v and error=%v, expected none and %v", cause, err, wire.ErrUnavailable)

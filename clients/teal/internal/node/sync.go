@@ -23,9 +23,9 @@ func (c *ChainService) hasPausedWhileSyncing() bool {
 
 func (c *ChainService) tickReadiness() {
 	n, clockSlot := c.node, c.node.GetClockSlot()
-	n.GetSnapshot()
+	n.EvaluateSnapshot()
 	c.followExpiry()
-	// After a pause the old value keeps GetSnapshot from being ready until the syncing state is published.
+	// After a pause the old value keeps EvaluateSnapshot from being ready until the syncing state is published.
 	if c.isReady() {
 		n.lastTickSlot.Store(clockSlot)
 		c.markSynced(clockSlot)

@@ -64,8 +64,8 @@ type inclusionSearch struct {
 	inclusions                          map[types.SenderNonce]*history.Inclusion
 }
 
-// start requires the ChainService's lock.
-func (s *inclusionSearch) start(service *ChainService) {
+// startSearch requires the ChainService's lock.
+func (s *inclusionSearch) startSearch(service *ChainService) {
 	s.snapshot = service.node.snapshot.Load()
 	s.senderNonces = pool.ListUsedSenderNonces(service.chain.GetHeadState(), s.ids)
 	s.finalizedSenderNonces = pool.ListUsedSenderNonces(service.chain.GetFinalizedState(), s.ids)
@@ -101,8 +101,8 @@ func (s *inclusionSearch) checkUnfinalizedFound(finalized *state.State) error {
 	return nil
 }
 
-// finish requires the ChainService's lock, and its result is valid while that is held.
-func (s *inclusionSearch) finish(service *ChainService) (current *pool.Chain, err error) {
+// finishSearch requires the ChainService's lock, and its result is valid while that is held.
+func (s *inclusionSearch) finishSearch(service *ChainService) (current *pool.Chain, err error) {
 	current = &pool.Chain{Head: service.chain.GetHeadState(), Finalized: service.chain.GetFinalizedState(), Inclusions: s.inclusions}
 	latest := service.node.snapshot.Load()
 	if latest.GetHead() == s.snapshot.GetHead() {
@@ -174,7 +174,7 @@ func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.T
 	search := &inclusionSearch{startedAt: time.Now(), ids: batch.GetIDs()}
 	service.withLock(func() {
 		service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetFinalizedState())
-		search.start(service)
+		search.startSearch(service)
 	})
 	batch.Verify()
 	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
@@ -216,8 +216,8 @@ func (t *TransferService) holdPredecessors(batch *pool.Batch, snapshot *Snapshot
 
 func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {
 	n := t.node
-	current, err := search.finish(n.Chain)
-	if err := cmp.Or(err, n.GetSnapshot().CheckReady()); err != nil {
+	current, err := search.finishSearch(n.Chain)
+	if err := cmp.Or(err, n.EvaluateSnapshot().CheckReady()); err != nil {
 		return nil, err
 	}
 	countBefore := n.Chain.pool.CountQueued()
@@ -250,7 +250,7 @@ func (t *TransferService) GetStatuses(ctx context.Context, ids []types.TransferI
 // queryStatuses returns neither answers nor an error if it must be repeated.
 func (t *TransferService) queryStatuses(ctx context.Context, ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
 	n, search := t.node, &inclusionSearch{ids: ids}
-	n.Chain.withLock(func() { search.start(n.Chain) })
+	n.Chain.withLock(func() { search.startSearch(n.Chain) })
 	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
 		return nil, err
 	}
@@ -262,7 +262,7 @@ func (t *TransferService) queryStatuses(ctx context.Context, ids []types.Transfe
 	}
 	n.Chain.withLock(func() {
 		var current *pool.Chain
-		current, err = search.finish(n.Chain)
+		current, err = search.finishSearch(n.Chain)
 		if err != nil {
 			return
 		}

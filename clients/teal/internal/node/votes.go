@@ -113,7 +113,7 @@ func (v *VoteService) hashExpectedVotes(entry *chain.Entry) {
 	runtime.Gosched() // The offer is sent first.
 	data, verifier := entry.GetVoteData(), v.node.verifier
 	for _, roundData := range []types.VoteData{data, data.ToFinalize()} {
-		verifier.GetMessage(verifier.VoteDomain.ComputeSigningRoot(&types.Vote{Data: roundData, Commit: true}))
+		verifier.HashMessage(verifier.VoteDomain.ComputeSigningRoot(&types.Vote{Data: roundData, Commit: true}))
 	}
 }
 

@@ -28,7 +28,7 @@ func (h *Host) pollExchange() {
 		message := &actions.Messages[index]
 		if current := h.findPeer(message.Peer); len(current.queuedPartSets) < maxQueuedPartSetBytes {
 			current.queuedPartSets = append(current.queuedPartSets, wire.EncodeFrame(message.Kind, &message.Set)...)
-			signal(current.writers[current.primary].wake)
+			signalChannel(current.writers[current.primary].wake)
 		}
 	}
 	for _, block := range actions.Blocks {

@@ -52,7 +52,7 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 		current.writers[connection] = writer
 		current.isOutbound = current.isOutbound || connection.Stat().Direction == network.DirOutbound
 		go h.writeSession(current, connection, writer)
-		signal(writer.wake)
+		signalChannel(writer.wake)
 		current.closeExcessConnections()
 	}
 	return current
@@ -83,10 +83,10 @@ func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
 		current.helloTimer.Stop()
 		close(current.closed)
 		delete(h.peers, current.id)
-		signal(h.wakeDialer)
+		signalChannel(h.wakeDialer)
 	} else if current.primary == connection {
 		current.primary = slices.Collect(maps.Keys(current.writers))[0]
-		signal(current.writers[current.primary].wake)
+		signalChannel(current.writers[current.primary].wake)
 	}
 }
 
@@ -95,12 +95,12 @@ func (h *Host) expireSession(current *peer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if current.sessionCount == 0 {
-		h.disconnect(current)
+		h.disconnectPeer(current)
 	}
 }
 
-// disconnect closes a peer's connections without a goodbye.
-func (h *Host) disconnect(current *peer) {
+// disconnectPeer closes a peer's connections without a goodbye.
+func (h *Host) disconnectPeer(current *peer) {
 	h.setPeerState(current, peerClosing)
 	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
 		go func() { _ = connection.Close() }()

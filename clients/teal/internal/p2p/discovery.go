@@ -208,7 +208,7 @@ func (r *dialRound) rotateSamples(members []uint64) {
 
 func (r *dialRound) dialRandom(count int) {
 	for members := slices.Collect(maps.Keys(r.entriesByMember)); count > 0 && len(members) > 0; {
-		shuffle(members)
+		shuffleItems(members)
 		index := max(0, slices.IndexFunc(members, func(member uint64) bool { return !r.hasPeer[member] }))
 		hasDialed := r.dialMember(members[index], false)
 		if hasDialed {
@@ -246,7 +246,7 @@ func (h *Host) trimOutbound(releasesSample bool) {
 
 func compareAge(a, b *peer) int { return a.connectedAt.Compare(b.connectedAt) }
 
-func (h *Host) getDialRecord(id wire.PeerID) *dialRecord {
+func (h *Host) ensureDialRecord(id wire.PeerID) *dialRecord {
 	if h.discovery.records[id] == nil {
 		h.discovery.records[id] = new(dialRecord)
 	}
@@ -254,7 +254,7 @@ func (h *Host) getDialRecord(id wire.PeerID) *dialRecord {
 }
 
 func (h *Host) startDial(entry wire.PeerEntry, isSample bool) {
-	record := h.getDialRecord(entry.GetID())
+	record := h.ensureDialRecord(entry.GetID())
 	record.isDialing, record.isSample = true, isSample
 	addresses := []string{string(entry.PeerAddress)}
 	if bootAddress := h.findBootAddress(entry.PublicKey); bootAddress != "" {
@@ -267,8 +267,8 @@ func (h *Host) startDial(entry wire.PeerEntry, isSample bool) {
 		record.isDialing, record.retryAt = false, time.Now().Add(h.slotDuration)
 		if err != nil && h.ctx.Err() == nil {
 			h.logDialFailure(entry, record, err)
-			signal(h.wakeDialer)
-			time.AfterFunc(h.slotDuration, func() { signal(h.wakeDialer) })
+			signalChannel(h.wakeDialer)
+			time.AfterFunc(h.slotDuration, func() { signalChannel(h.wakeDialer) })
 		}
 	}()
 }
@@ -282,7 +282,7 @@ func (h *Host) scheduleRedial(current *peer) {
 	time.AfterFunc(h.slotDuration/2, func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		if h.ctx.Err() == nil && h.findPeer(current.key) == nil && !h.getDialRecord(entry.GetID()).isDialing {
+		if h.ctx.Err() == nil && h.findPeer(current.key) == nil && !h.ensureDialRecord(entry.GetID()).isDialing {
 			h.startDial(entry, false)
 		}
 	})
@@ -342,11 +342,11 @@ func (h *Host) requestPeers(key types.EdKey, member uint64) {
 			return err
 		}
 		h.Book.AddUnconfirmed(min(member, types.MaxMembers), response.Entries)
-		signal(h.wakeDialer)
+		signalChannel(h.wakeDialer)
 		h.Handler.HandleNewEntries()
 		return wire.ErrStopReading
 	})
 	if types.IsRejection(err) {
-		h.Penalize(key, wire.PenaltyInvalid, err)
+		h.PenalizePeer(key, wire.PenaltyInvalid, err)
 	}
 }

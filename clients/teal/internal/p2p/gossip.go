@@ -165,7 +165,7 @@ func (h *Host) validateMessage(topic string, from libp2ppeer.ID, data []byte) pu
 		return pubsub.ValidationIgnore
 	}
 	key, _ := toNodeKey(from)
-	h.Penalize(key, wire.PenaltyGossip, err)
+	h.PenalizePeer(key, wire.PenaltyGossip, err)
 	return pubsub.ValidationReject
 }
 
@@ -217,7 +217,7 @@ func (h *Host) Publish(name string, data []byte) error {
 // tracer counts the messages that never reach validation.
 type tracer struct{ host *Host }
 
-func (t tracer) count(message *pubsubpb.Message, result string, size int) {
+func (t tracer) countMessage(message *pubsubpb.Message, result string, size int) {
 	if name, isKnown := strings.CutPrefix(message.GetTopic(), t.host.gossip.prefix); isKnown {
 		t.host.Handler.CountGossip(name, result, size)
 	}
@@ -226,20 +226,20 @@ func (t tracer) count(message *pubsubpb.Message, result string, size int) {
 func (t tracer) DuplicateMessage(message *pubsub.Message) {
 	t.host.gossip.admission.releaseMessage(message.Message)
 	if message.ReceivedFrom != t.host.host.ID() {
-		t.count(message.Message, "duplicate", len(message.GetData()))
+		t.countMessage(message.Message, "duplicate", len(message.GetData()))
 	}
 }
 
 func (t tracer) RejectMessage(message *pubsub.Message, reason string) {
 	t.host.gossip.admission.releaseMessage(message.Message)
 	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
-		t.count(message.Message, "dropped", len(message.GetData()))
+		t.countMessage(message.Message, "dropped", len(message.GetData()))
 	}
 }
 
 func (t tracer) DropRPC(rpc *pubsub.RPC, _ libp2ppeer.ID) {
 	for _, message := range rpc.GetPublish() {
-		t.count(message, "dropped", 0)
+		t.countMessage(message, "dropped", 0)
 	}
 }
 

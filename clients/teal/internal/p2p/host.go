@@ -301,7 +301,7 @@ func (g gater) InterceptAddrDial(id libp2ppeer.ID, address multiaddr.Multiaddr) 
 
 func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
 
-func signal(channel chan struct{}) {
+func signalChannel(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -75,7 +75,7 @@ func (h *Host) readParts(stream network.Stream) {
 		err = h.readPart(current, stream)
 	}
 	if types.IsRejection(err) {
-		h.Penalize(current.key, wire.PenaltyInvalid, err)
+		h.PenalizePeer(current.key, wire.PenaltyInvalid, err)
 	}
 }
 

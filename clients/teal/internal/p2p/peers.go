@@ -82,7 +82,7 @@ func (h *Host) ListStatuses() []wire.PeerStatus {
 			statuses = append(statuses, current.status)
 		}
 	}
-	shuffle(statuses)
+	shuffleItems(statuses)
 	return statuses
 }
 
@@ -99,7 +99,7 @@ func (h *Host) ListSilentStatuses() (statuses []wire.PeerStatus) {
 	return statuses
 }
 
-func shuffle[T any](items []T) {
+func shuffleItems[T any](items []T) {
 	rand.Shuffle(len(items), func(a, b int) { items[a], items[b] = items[b], items[a] })
 }
 
@@ -131,8 +131,8 @@ func (h *Host) ListPeers() (summaries []PeerSummary) {
 	return summaries
 }
 
-// Penalize charges amount to a peer's score, which may ban it (NET-SCORE-1).
-func (h *Host) Penalize(key types.EdKey, amount int, cause error) {
+// PenalizePeer charges amount to a peer's score, which may ban it (NET-SCORE-1).
+func (h *Host) PenalizePeer(key types.EdKey, amount int, cause error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.addPenalty(key, amount, cause)

@@ -54,7 +54,7 @@ func (h *Host) getResponseLimit(requestKind uint8) func(uint8) int {
 	return func(uint8) int { return limit }
 }
 
-func acquire(slots, cancelled chan struct{}) bool {
+func acquirePermit(slots, cancelled chan struct{}) bool {
 	select {
 	case slots <- struct{}{}:
 		return true
@@ -75,7 +75,7 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	}
 	timeout := max(timeRequestTimeoutSlots*h.slotDuration, minTimeRequestTimeout)
 	if kind != wire.RequestTime {
-		if !acquire(current.requestSlots, current.closed) {
+		if !acquirePermit(current.requestSlots, current.closed) {
 			return wire.ErrNotConnected
 		}
 		defer func() { <-current.requestSlots }()
@@ -104,7 +104,7 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	return err
 }
 
-func (h *Host) getMemberServeSlots(current *peer) (member uint64, slots chan struct{}) {
+func (h *Host) ensureMemberServeSlots(current *peer) (member uint64, slots chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	member = current.getMember()
@@ -164,7 +164,7 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
 	if err != nil {
 		if types.IsRejection(err) {
-			h.Penalize(current.key, wire.PenaltyInvalid, err)
+			h.PenalizePeer(current.key, wire.PenaltyInvalid, err)
 		}
 		return err
 	}
@@ -184,9 +184,9 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 	}
 	// Each queue is first in, first out, and admits at most four requests to the next, so members and
 	// their peers take turns.
-	member, memberSlots := h.getMemberServeSlots(current)
+	member, memberSlots := h.ensureMemberServeSlots(current)
 	for _, slots := range []chan struct{}{current.serveSlots, memberSlots, h.serveSlots} {
-		if !acquire(slots, current.closed) {
+		if !acquirePermit(slots, current.closed) {
 			return wire.ErrNotConnected
 		}
 		defer func() { <-slots }()

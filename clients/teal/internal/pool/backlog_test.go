@@ -44,9 +44,9 @@ func TestQueuesThatBlocksDoNotDrainLimitPlansAndBuildsUntilTheyDo(t *testing.T) 
 	}
 	checkLimits(4, minStarvedPlanLength, minStarvedPlanLength)
 	f.NoteHeadBlock(4, 256)
-	f.include(transfers[:256*types.TransferSize], true)
+	f.includeTransfers(transfers[:256*types.TransferSize], true)
 	checkLimits(5, 512, 512)
 	f.NoteHeadBlock(5, 644)
-	f.include(transfers, true)
+	f.includeTransfers(transfers, true)
 	checkLimits(6, 2000, 0)
 }

@@ -20,7 +20,7 @@ type detachment struct {
 // detachments has at most maxDetachedSenders senders.
 type detachments map[uint64]detachment
 
-func (d detachments) merge(sender uint64, added detachment) {
+func (d detachments) mergeDetachment(sender uint64, added detachment) {
 	if old, found := d[sender]; found {
 		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce), old.staleCount + added.staleCount, sequence{}}
 	} else if len(d) < maxDetachedSenders {
@@ -44,7 +44,7 @@ func (d detachmentScan) addRecord(head *state.State, record *heldlog.Record) {
 			added.staleCount, d.staleDigests[digest] = 1, true
 		}
 	}
-	d.merge(senderNonce.Sender, added)
+	d.mergeDetachment(senderNonce.Sender, added)
 }
 
 // discountSuperseded removes from the stale counts the transfers that finality has superseded (HOLD-3).

@@ -27,7 +27,7 @@ func TestEarlyPlanLeavesRoomForWhatTheBlockMayOmit(t *testing.T) {
 	plan := f.UpdatePlan(nil, 1, PhaseAfterDeadline, testchain.MemberCount, false)
 	f.checkSubmit(transfers[5*types.TransferSize:], strings.TrimSpace(strings.Repeat("pending ", 15)))
 	plan = f.UpdatePlan(plan, 2, PhaseAwaitingBlock, testchain.MemberCount, false)
-	f.include(transfers[:2*types.TransferSize], true)
+	f.includeTransfers(transfers[:2*types.TransferSize], true)
 	plan = f.UpdatePlan(plan, 2, PhaseAfterBlock, testchain.MemberCount, false)
 	if actual, expected := listNonces(plan), []uint64{5, 6, 7, 2, 3, 4, 8, 9}; !slices.Equal(actual, expected) {
 		t.Errorf("nonces=%d, expected %d", actual, expected)
@@ -61,7 +61,7 @@ func TestDiscardedQueueDoesNotRestartThePlan(t *testing.T) {
 	f := newFixture(t, 100)
 	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 1, 1), "pending pending pending")
 	plan := f.UpdatePlan(nil, 2, PhaseAfterBlock, testchain.MemberCount, false)
-	f.include(f.genesis.SignSequence(f.random, 1), true)
+	f.includeTransfers(f.genesis.SignSequence(f.random, 1), true)
 	f.checkQueued(1)
 	if updated := f.UpdatePlan(plan, 2, PhaseAfterBlock, testchain.MemberCount, false); updated != plan || updated.count != 3 {
 		t.Errorf("isSamePlan=%t with count=%d, expected the same plan with 3 (FORWARD-3 step 2)", updated == plan, updated.count)
@@ -91,7 +91,7 @@ func TestDivergedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
 	f := newFixture(t, 100)
 	transfers := f.genesis.SignSequence(f.random, make([]uint64, 10)...)
 	f.checkSubmit(transfers, strings.Repeat("pending ", 9)+"pending")
-	f.include(transfers[:6*types.TransferSize], true)
+	f.includeTransfers(transfers[:6*types.TransferSize], true)
 	var plan *Plan
 	for slot, expected := range [][]uint64{{0, 1, 2, 3, 6, 7, 8, 9}, {4, 5, 6, 7, 8, 9}, {0, 1, 2, 3, 6, 7, 8, 9}} {
 		testchain.Check(t, f.LoadPassed(f.current.Head, f.current.Finalized))

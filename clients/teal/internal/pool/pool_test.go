@@ -62,8 +62,8 @@ func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, include
 	testchain.Check(f.t, f.UpdateHead(f.current.Head, ancestorHeight))
 }
 
-// include returns a branch from genesis whose one block has transfers, and makes it the head.
-func (f *fixture) include(transfers types.Transfers, isDescendant bool) *testchain.Builder {
+// includeTransfers returns a branch from genesis whose one block has transfers, and makes it the head.
+func (f *fixture) includeTransfers(transfers types.Transfers, isDescendant bool) *testchain.Builder {
 	branch := f.genesis.Fork()
 	branch.Extend(1, state.Candidates{}, transfers)
 	f.setHead(branch, isDescendant, transfers)
@@ -112,7 +112,7 @@ func (f *fixture) addCandidates(transfers types.Transfers) {
 	f.AddCandidates(f.current.Head, batch, 1)
 }
 
-func pick(transfers types.Transfers, indices ...int) (picked types.Transfers) {
+func pickTransfers(transfers types.Transfers, indices ...int) (picked types.Transfers) {
 	for _, index := range indices {
 		picked = append(picked, transfers.Get(index)[:]...)
 	}
@@ -122,29 +122,29 @@ func pick(transfers types.Transfers, indices ...int) (picked types.Transfers) {
 func TestSubmissionCodes(t *testing.T) {
 	f := newFixture(t, 6)
 	first, second := f.genesis.SignSequence(f.random, 0, 0, 0, 0), f.genesis.SignSequence(f.random, 0, 0)
-	wrong := pick(first, 0, 0)
+	wrong := pickTransfers(first, 0, 0)
 	wrong.Get(0)[0], wrong.Get(1).GetSignature()[0] = 99, wrong.Get(1).GetSignature()[0]+1
 	f.checkSubmit(wrong, "unknown_sender bad_signature")
 	f.checkSubmit(f.genesis.SignTransfer(types.Transfer{Recipient: 99})[:], "unknown_recipient")
-	f.checkSubmit(pick(first, 1, 0, 0), "nonce_gap pending pending")
+	f.checkSubmit(pickTransfers(first, 1, 0, 0), "nonce_gap pending pending")
 	f.checkSubmit(second, "nonce_conflict wrong_previous_hash")
 	f.checkSubmit(first, "pending pending pending pool_full")
-	f.current.Finalized = f.include(pick(first, 0), true).State
-	f.checkSubmit(slices.Concat(first, pick(second, 0)), "final pending pending pending nonce_reused")
+	f.current.Finalized = f.includeTransfers(pickTransfers(first, 0), true).State
+	f.checkSubmit(slices.Concat(first, pickTransfers(second, 0)), "final pending pending pending nonce_reused")
 	f.current.Inclusions = nil
-	f.checkSubmit(pick(first, 0), "history_unavailable")
+	f.checkSubmit(pickTransfers(first, 0), "history_unavailable")
 }
 
 func TestReorgReturnsIncludedTransfersAndFinalitySupersedes(t *testing.T) {
 	f := newFixture(t, 100)
 	held, competing := f.genesis.SignSequence(f.random, 1, 1, 1), f.genesis.SignSequence(f.random, 1)
 	f.checkSubmit(held, "pending pending pending")
-	f.include(pick(held, 0, 1), true)
+	f.includeTransfers(pickTransfers(held, 0, 1), true)
 	f.checkStatuses(slices.Concat(held, competing), "included included pending transfer_not_found")
 	f.checkQueued(1)
 	f.setHead(f.genesis, false, nil)
 	f.checkQueued(3)
-	branch := f.include(competing, true)
+	branch := f.includeTransfers(competing, true)
 	f.checkQueued(0)
 	f.checkStatuses(held, "pending pending pending")
 	f.current.Finalized = branch.State
@@ -154,13 +154,13 @@ func TestReorgReturnsIncludedTransfersAndFinalitySupersedes(t *testing.T) {
 func TestIncludedPredecessorsAreHeldWithATransfer(t *testing.T) {
 	f := newFixture(t, 100)
 	transfers, competing := f.genesis.SignSequence(f.random, 2, 2, 2, 2), f.genesis.SignSequence(f.random, 2)
-	f.checkSubmit(pick(transfers, 0), "pending")
-	f.include(pick(transfers, 0, 1, 2), true)
-	f.checkSubmit(pick(transfers, 3), "pending")
+	f.checkSubmit(pickTransfers(transfers, 0), "pending")
+	f.includeTransfers(pickTransfers(transfers, 0, 1, 2), true)
+	f.checkSubmit(pickTransfers(transfers, 3), "pending")
 	f.setHead(f.genesis, false, nil)
 	f.checkQueued(4)
-	f.current.Finalized = f.include(competing, true).State
-	f.checkStatuses(pick(transfers, 3), "superseded")
+	f.current.Finalized = f.includeTransfers(competing, true).State
+	f.checkStatuses(pickTransfers(transfers, 3), "superseded")
 }
 
 func TestKeyRotationMakesTransfersStaleUntilSignedAgain(t *testing.T) {
@@ -183,12 +183,12 @@ func TestKeyRotationMakesTransfersStaleUntilSignedAgain(t *testing.T) {
 func TestOverflowAfterAReorgDrainsFromDisk(t *testing.T) {
 	f := newFixture(t, 4)
 	transfers := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{3}, 7)...)
-	f.include(pick(transfers, 0, 1, 2, 3, 4, 5), true)
+	f.includeTransfers(pickTransfers(transfers, 0, 1, 2, 3, 4, 5), true)
 	f.checkSubmit(transfers, "included included included included included included pending")
 	f.setHead(f.genesis, false, nil)
 	f.checkQueued(4)
-	f.checkSubmit(pick(transfers, 6), "pending")
-	f.include(pick(transfers, 0, 1, 2, 3), true)
+	f.checkSubmit(pickTransfers(transfers, 6), "pending")
+	f.includeTransfers(pickTransfers(transfers, 0, 1, 2, 3), true)
 	f.checkQueued(3)
 }
 
@@ -198,7 +198,7 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 	f.network.MaxTransfersPerBlock = minWindowTransfers / 2
 	backlog, other := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, count)...), f.genesis.SignSequence(f.random, 4)
 	f.checkSubmit(slices.Concat(backlog, other), strings.TrimSpace(strings.Repeat("pending ", count+1)))
-	f.checkStatuses(pick(backlog, count-1), "pending")
+	f.checkStatuses(pickTransfers(backlog, count-1), "pending")
 	testchain.Check(t, f.LoadQueues(f.current.Head))
 	if f.loadedCount != count+1 {
 		t.Fatalf("loaded=%d for a diverged node, expected %d", f.loadedCount, count+1)
@@ -231,7 +231,7 @@ func TestCandidatesKeepFewCompetitorsAndAnyArrivalOrder(t *testing.T) {
 		transfers = append(transfers, f.genesis.SignTransfer(types.Transfer{Nonce: 2 - amount%3, Amount: amount / 3 * 2})[:]...)
 		transfers = append(transfers, f.genesis.SignTransfer(types.Transfer{Nonce: 2 - amount%3, Amount: 1000 + amount})[:]...)
 	}
-	for _, part := range []types.Transfers{pick(transfers, 0, 0, 4), transfers} {
+	for _, part := range []types.Transfers{pickTransfers(transfers, 0, 0, 4), transfers} {
 		f.addCandidates(part)
 	}
 	for nonce := range uint64(3) {
@@ -246,7 +246,7 @@ func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 0, 0, 0, 0, 0, 0, 0, 4), strings.TrimSpace(strings.Repeat("pending ", 9)))
 	forwarded := f.genesis.SignSequence(f.random, 1, 1, 2, 2, 2, 3)
 	forwarded.Get(5).GetSignature()[0]++
-	f.addCandidates(f.FilterForwarded(pick(forwarded, 1, 0, 2, 4, 5), 1, 8))
+	f.addCandidates(f.FilterForwarded(pickTransfers(forwarded, 1, 0, 2, 4, 5), 1, 8))
 	selected := f.selectBlock()
 	var senders []uint64
 	for index := range selected.Len() {
@@ -281,7 +281,7 @@ func TestIncrementalUpdatesMatchAReload(t *testing.T) {
 	}
 	for range 100 {
 		includedCount := f.random.IntN(count - 10)
-		f.include(transfers[:includedCount*types.TransferSize], includedCount >= previousCount)
+		f.includeTransfers(transfers[:includedCount*types.TransferSize], includedCount >= previousCount)
 		previousCount = includedCount
 		checkQueues()
 		_, err := f.Submit(&f.current, NewBatch(f.network, transfers[includedCount*types.TransferSize:][:f.random.IntN(10)*types.TransferSize]))
@@ -294,11 +294,11 @@ func TestOneSendersGapOrReorgLeavesOtherQueuesInPlace(t *testing.T) {
 	f := newFixture(t, 100)
 	f.checkSubmit(f.genesis.SignSequence(f.random, 1), "pending")
 	expected, transfers := f.queues[1], f.genesis.SignSequence(f.random, 2, 2)
-	f.include(pick(transfers, 0), true)
-	f.submitWithoutPredecessors(pick(transfers, 1))
+	f.includeTransfers(pickTransfers(transfers, 0), true)
+	f.submitWithoutPredecessors(pickTransfers(transfers, 1))
 	f.setHead(f.genesis, false, nil)
 	f.checkQueued(1)
-	f.checkSubmit(pick(transfers, 0), "pending")
+	f.checkSubmit(pickTransfers(transfers, 0), "pending")
 	f.checkQueued(3)
 	if f.queues[1] != expected {
 		t.Error("the queue of sender=1 was rebuilt, expected the same queue")
@@ -310,7 +310,7 @@ func TestFullCandidatesDropTheLargestMemberBeforeVerification(t *testing.T) {
 	limit := f.getCandidateLimit()
 	transfers := f.genesis.SignSequence(f.random, append(slices.Repeat([]uint64{0}, limit+1), 1, 4)...)
 	f.addCandidates(f.FilterForwarded(slices.Clone(transfers[:limit*types.TransferSize]), 1, limit))
-	if fresh := f.FilterForwarded(slices.Clone(transfers), 1, limit); !slices.Equal(fresh, pick(transfers, limit+1, limit+2)) {
+	if fresh := f.FilterForwarded(slices.Clone(transfers), 1, limit); !slices.Equal(fresh, pickTransfers(transfers, limit+1, limit+2)) {
 		t.Errorf("fresh=%d, expected only the transfers of senders 1 and 4", fresh.Len())
 	}
 }
@@ -324,8 +324,8 @@ func (f *fixture) selectBlock() types.Transfers {
 func TestCopiesOfAnIncludedTransferAreHeldOnce(t *testing.T) {
 	f := newFixture(t, 100)
 	transfers := f.genesis.SignSequence(f.random, 1)
-	f.include(transfers, true)
-	f.checkSubmit(pick(transfers, 0, 0, 0), "included included included")
+	f.includeTransfers(transfers, true)
+	f.checkSubmit(pickTransfers(transfers, 0, 0, 0), "included included included")
 	recordCount := 0
 	testchain.Check(t, f.log.Scan(func(*heldlog.Record) { recordCount++ }))
 	if recordCount != 1 {
@@ -342,11 +342,11 @@ func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
 	rotated.Extend(1, state.Candidates{}, rotated.SignSequence(f.random, 1))
 	f.setHead(rotated, true, nil)
 	others := rotated.SignSequence(f.random, 5, 5, 5, 5)
-	f.checkSubmit(pick(others, 0, 1), "pending pool_full")
+	f.checkSubmit(pickTransfers(others, 0, 1), "pending pool_full")
 	f.current.Finalized = rotated.State
-	f.checkSubmit(pick(others, 1), "pending")
+	f.checkSubmit(pickTransfers(others, 1), "pending")
 	testchain.Check(t, f.Reload(f.current.Head))
-	f.checkSubmit(pick(others, 2, 3), "pending pending")
+	f.checkSubmit(pickTransfers(others, 2, 3), "pending pending")
 }
 
 func TestBacklogStarvesNoSender(t *testing.T) {

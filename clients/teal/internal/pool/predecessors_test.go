@@ -24,16 +24,16 @@ func TestTransferAfterAnOrphanedForeignOneIsQueuedAgain(t *testing.T) {
 	for _, event := range []string{"submission", "inclusion", "late hold"} {
 		f := newFixture(t, 100)
 		transfers := f.genesis.SignSequence(f.random, 2, 2)
-		f.include(pick(transfers, 0), true)
-		batch, orphaned := f.submitWithoutPredecessors(pick(transfers, 1)), *f
+		f.includeTransfers(pickTransfers(transfers, 0), true)
+		batch, orphaned := f.submitWithoutPredecessors(pickTransfers(transfers, 1)), *f
 		f.setHead(f.genesis, false, nil)
 		f.checkQueued(0)
 		switch event {
 		case "submission":
-			f.checkSubmit(pick(transfers, 0), "pending")
+			f.checkSubmit(pickTransfers(transfers, 0), "pending")
 			f.checkQueued(2)
 		case "inclusion":
-			f.include(pick(transfers, 0), true)
+			f.includeTransfers(pickTransfers(transfers, 0), true)
 			f.checkQueued(1)
 		default:
 			testchain.Check(t, errors.Join(f.HoldPredecessors(batch, &orphaned), f.FinishPredecessors(f.current.Head, batch)))
@@ -46,9 +46,9 @@ func TestEachPredecessorIsLookedUpOnceOnABranch(t *testing.T) {
 	f := newFixture(t, 100)
 	for branchCount := 1; branchCount <= 2; branchCount++ {
 		transfers := f.genesis.SignSequence(f.random, make([]uint64, 8)...)
-		f.include(transfers, false)
+		f.includeTransfers(transfers, false)
 		for _, index := range []int{5, 7, 6, 7} {
-			f.checkSubmit(pick(transfers, index), "included")
+			f.checkSubmit(pickTransfers(transfers, index), "included")
 		}
 		if f.lookupCount != 7*branchCount {
 			t.Errorf("lookups=%d on %d branches, expected 7 on each", f.lookupCount, branchCount)

@@ -108,8 +108,8 @@ func (p *Pool) countReloadableTransfers() int {
 	return max(0, p.getWindow()/reloadWindowDivisor-p.loadedCount)
 }
 
-// enqueue appends the transfer that getExpected describes. isNew is false during a reload.
-func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRecord, hash types.Root, isNew bool) {
+// enqueueTransfer appends the transfer that getExpected describes. isNew is false during a reload.
+func (p *Pool) enqueueTransfer(account *types.AccountRecord, transfer *types.TransferRecord, hash types.Root, isNew bool) {
 	held := p.queues[transfer.GetSender()]
 	if held == nil {
 		held = &queue{key: *account.GetKey(), member: account.GetMember(), firstNonce: account.GetNonce(), previousHash: account.GetPreviousHash()}
@@ -119,13 +119,13 @@ func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRec
 	isExempt := len(held.loaded) == 0 || isNew && (len(held.loaded) < shortQueueTransfers || p.memberLoadedCounts[held.member] < p.getWindow()/memberWindowDivisor)
 	isInWindow := isNew && p.loadedCount < p.getWindow() || p.countReloadableTransfers() > 0
 	if len(held.loaded) == len(held.hashes) && (isInWindow || isExempt) {
-		p.load(held, transfer)
+		p.loadTransfer(held, transfer)
 	}
 	held.hashes = append(held.hashes, digestHash(hash))
 	p.addCounts(held, 1, 0)
 }
 
-func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
+func (p *Pool) loadTransfer(held *queue, transfer *types.TransferRecord) {
 	held.loaded = append(held.loaded, *transfer)
 	p.addCounts(held, 0, 1)
 	p.markUnplanned(transfer.GetSender(), held)
@@ -222,7 +222,7 @@ func (p *Pool) fillWindow(head *state.State, window int) error {
 			return
 		}
 		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetSenderNonce(), hash) && p.verifyRecord(record, hash, &held.key) {
-			p.load(held, transfer)
+			p.loadTransfer(held, transfer)
 		}
 	})
 }

@@ -50,7 +50,7 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.SenderNon
 		if batchCount == 1 || len(unqueued.detachments) == 0 || p.hasOverflow || p.count == startCount {
 			for sender, detached := range unqueued.detachments {
 				detached.staleCount = max(0, detached.staleCount-p.detached[sender].staleCount) // Some were counted before.
-				p.detached.merge(sender, detached)
+				p.detached.mergeDetachment(sender, detached)
 			}
 			return nil
 		}
@@ -116,7 +116,7 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 		if p.hasOverflow {
 			return
 		}
-		p.enqueue(account, transfer, batch.hashes[index], false)
+		p.enqueueTransfer(account, transfer, batch.hashes[index], false)
 	}
 	for index, hash := range batch.hashes {
 		if senderNonce := batch.transfers.Get(index).GetSenderNonce(); !p.isQueued(senderNonce, hash) {

@@ -58,7 +58,7 @@ func (f *fixture) runRandomBranches(stepCount int) {
 		}
 		indices := f.random.Perm(signed.Len())[:f.random.IntN(signed.Len()+1)]
 		slices.Sort(indices)
-		head.included = slices.Concat(branches[parentIndex].included, head.Extend(1, candidates, pick(signed, indices...)).Body.Transfers)
+		head.included = slices.Concat(branches[parentIndex].included, head.Extend(1, candidates, pickTransfers(signed, indices...)).Body.Transfers)
 		f.setHead(head.Builder, parentIndex == headIndex, head.included)
 		branches, headIndex = append(branches, head), len(branches)
 		f.checkAgainstReload(step)

@@ -142,7 +142,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return Answer{Err: err}
 	}
 	s.log.Append(transfer, account.GetKey())
-	s.enqueue(account, transfer, id.GetHash(), true)
+	s.enqueueTransfer(account, transfer, id.GetHash(), true)
 	if detached, isDetached := s.detached[senderNonce.Sender]; isDetached {
 		renewedCount := min(len(s.held[id]), 1, detached.staleCount)
 		detached.staleCount -= renewedCount

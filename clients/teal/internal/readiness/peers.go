@@ -5,7 +5,7 @@ import "puddlewick.example/puddlewick/clients/teal/internal/types"
 // predicate selects peers.
 type predicate func(*Peer) bool
 
-func both(first, second predicate) predicate {
+func combinePredicates(first, second predicate) predicate {
 	return func(peer *Peer) bool { return first(peer) && second(peer) }
 }
 
@@ -100,25 +100,25 @@ func (v *View) IsAhead(peer *Peer) bool {
 	return hasMoreBlocks && (isLater || report.Head.GetJustifiedSlot() >= v.Head.GetJustifiedSlot()+minLead)
 }
 
-// Completes reports whether the node has all that a live peer announced for the pass.
-func (v *View) Completes(peer *Peer) bool {
+// HasCompletedPass reports whether the node has all that a live peer announced for the pass.
+func (v *View) HasCompletedPass(peer *Peer) bool {
 	return peer.IsLive && peer.Pass != nil && !v.needsFetch(peer.Pass) && !v.isUnusable(peer.Pass)
 }
 
-// Vouches reports whether a peer speaks for its member that nothing later exists.
-func (v *View) Vouches(peer *Peer) bool {
-	return v.Completes(peer) && peer.IsEstablished && peer.IsBacked && (v.isFresh(peer.Pass) || v.isFresh(&peer.Latest) && !v.needsFetch(&peer.Latest))
+// IsVouching reports whether a peer speaks for its member that nothing later exists.
+func (v *View) IsVouching(peer *Peer) bool {
+	return v.HasCompletedPass(peer) && peer.IsEstablished && peer.IsBacked && (v.isFresh(peer.Pass) || v.isFresh(&peer.Latest) && !v.needsFetch(&peer.Latest))
 }
 
 func (v *View) sumVouchingStake(isDisputing predicate) uint64 {
-	vouches, disputes := v.selectMembers(v.Vouches), v.selectMembers(isDisputing)
+	vouches, disputes := v.selectMembers(v.IsVouching), v.selectMembers(isDisputing)
 	return v.sumMemberStakes(func(member int) bool {
 		return !disputes[member] && (vouches[member] || uint64(member) == v.Member && v.HasMarker && v.IsBacked)
 	})
 }
 
-// disputes also covers a ready peer whose later statuses may be waiting behind the blocks that this node lacks.
-func (v *View) disputes(peer *Peer) bool {
+// isDisputing also covers a ready peer whose later statuses may be waiting behind the blocks that this node lacks.
+func (v *View) isDisputing(peer *Peer) bool {
 	report := &peer.Latest
 	if v.needsFetch(report) {
 		return true
@@ -142,7 +142,7 @@ func (v *View) holdsWithoutAnyClient(test func(isSelected predicate) bool) bool 
 	for index := range v.Peers {
 		client := v.Peers[index].Client
 		isOther := func(peer *Peer) bool { return peer.Client != client }
-		if !isTested[client] && v.hasPeer(both(isOther, v.isStakedWitness)) && !test(isOther) {
+		if !isTested[client] && v.hasPeer(combinePredicates(isOther, v.isStakedWitness)) && !test(isOther) {
 			return false
 		}
 		isTested[client] = true
@@ -155,7 +155,9 @@ func (v *View) isStakedWitness(peer *Peer) bool {
 }
 
 func (v *View) isBehind() bool {
-	return v.holdsWithoutAnyClient(func(isSelected predicate) bool { return 3*v.sumStake(both(isSelected, v.IsAhead)) > v.sumTotalStake() })
+	return v.holdsWithoutAnyClient(func(isSelected predicate) bool {
+		return 3*v.sumStake(combinePredicates(isSelected, v.IsAhead)) > v.sumTotalStake()
+	})
 }
 
 func (v *View) isIsolated() bool {
@@ -171,7 +173,7 @@ func (v *View) areHeadsUnusable() bool {
 
 // isHorizonLow reports whether most of the ready stake has finalized further.
 func (v *View) isHorizonLow(isSelected predicate) bool {
-	isReady := both(isSelected, func(peer *Peer) bool { return peer.IsLive && peer.Latest.IsReady })
+	isReady := combinePredicates(isSelected, func(peer *Peer) bool { return peer.IsLive && peer.Latest.IsReady })
 	isFurther := func(peer *Peer) bool { return peer.Latest.FinalizedHorizon.GetSlot() > v.FinalizedHorizon.GetSlot() }
-	return 2*v.sumStake(both(isReady, isFurther)) > v.sumStake(isReady)
+	return 2*v.sumStake(combinePredicates(isReady, isFurther)) > v.sumStake(isReady)
 }

@@ -128,7 +128,7 @@ func (v *View) findObjection(isBehind bool) Reason {
 		return "waiting_proof"
 	case !v.IsPinEstablished:
 		return "pin"
-	case v.ArePeersConfigured && !v.hasPeer(v.Completes):
+	case v.ArePeersConfigured && !v.hasPeer(v.HasCompletedPass):
 		return "no_peer"
 	case v.isIsolated():
 		return ReasonIsolated
@@ -146,8 +146,12 @@ func (v *View) findObjection(isBehind bool) Reason {
 func (v *View) judgeHead() (bool, Reason) {
 	isRecent, needsVouching := v.isWithin(v.Head.Position, maxRecentHeadAge), v.ArePeersConfigured && !v.IsAssumedSynced
 	total := v.sumTotalStake()
-	lacksUndisputedVouchers := func(isSelected predicate) bool { return 3*v.sumVouchingStake(both(isSelected, v.disputes)) <= total }
-	isDisputed := func(isSelected predicate) bool { return 3*v.sumStake(both(isSelected, v.disputes)) >= total }
+	lacksUndisputedVouchers := func(isSelected predicate) bool {
+		return 3*v.sumVouchingStake(combinePredicates(isSelected, v.isDisputing)) <= total
+	}
+	isDisputed := func(isSelected predicate) bool {
+		return 3*v.sumStake(combinePredicates(isSelected, v.isDisputing)) >= total
+	}
 	switch {
 	case isRecent && v.isWithin(v.Head.JustifiedPosition, maxCertifiedAge):
 		return true, "certified_head"

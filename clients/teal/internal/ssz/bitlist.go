@@ -38,8 +38,8 @@ func (b Bitlist) Count() int {
 	return max(0, count-1)
 }
 
-// Indices iterates over the indices of the set bits in ascending order.
-func (b Bitlist) Indices() iter.Seq[int] {
+// ListIndices iterates over the indices of the set bits in ascending order.
+func (b Bitlist) ListIndices() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		length := b.Len()
 		for position, octet := range b {

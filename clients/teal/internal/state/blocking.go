@@ -15,11 +15,11 @@ func (s *State) isBlocked(member, account uint64, direction uint8) bool {
 	if ledger.Suspension&direction != 0 {
 		return true
 	}
-	return len(ledger.DebitBlocked)+len(ledger.CreditBlocked) > 0 && s.getBlockedAccounts()[blockedAccount{account, uint16(member), direction}]
+	return len(ledger.DebitBlocked)+len(ledger.CreditBlocked) > 0 && s.ensureBlockedAccounts()[blockedAccount{account, uint16(member), direction}]
 }
 
-// getBlockedAccounts returns the entries of all lists. Go seeds each map at random, so members cannot choose collisions.
-func (s *State) getBlockedAccounts() map[blockedAccount]bool {
+// ensureBlockedAccounts returns the entries of all lists. Go seeds each map at random, so members cannot choose collisions.
+func (s *State) ensureBlockedAccounts() map[blockedAccount]bool {
 	if s.blockedAccounts != nil {
 		return s.blockedAccounts
 	}

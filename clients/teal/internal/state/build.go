@@ -71,7 +71,7 @@ func (t *transition) includeCertificates(body *types.BlockBody, candidates *Cand
 			break
 		}
 	}
-	t.justify(body.Certificates)
+	t.applyJustification(body.Certificates)
 }
 
 // includeTransfers applies transfers and records their results. An invalid one ends the list, so that

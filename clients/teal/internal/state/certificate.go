@@ -101,7 +101,7 @@ func (t *transition) applyCertificates(body *types.BlockBody) error {
 			return err
 		}
 	}
-	t.justify(certificates)
+	t.applyJustification(certificates)
 	return nil
 }
 
@@ -120,8 +120,8 @@ func (t *transition) getCheckpoint(data *types.VoteData) types.Root {
 	return roots[boundary.GetSlot()%types.RecentRootCount]
 }
 
-// justify applies one or two valid certificates (STF-CERT-7, STF-CERT-8).
-func (t *transition) justify(certificates []types.Certificate) {
+// applyJustification applies one or two valid certificates (STF-CERT-7, STF-CERT-8).
+func (t *transition) applyJustification(certificates []types.Certificate) {
 	core, data, voters := &t.Core, &certificates[0].Data, t.GetCommittee()
 	core.Justified = types.Justified{Position: data.Position, Root: t.getCheckpoint(data)}
 	t.signers = voters.GetSigners(certificates...)

@@ -17,7 +17,7 @@ const (
 // recordSet is a bit set of record indices.
 type recordSet []uint64
 
-func (s *recordSet) add(index uint64) {
+func (s *recordSet) addIndex(index uint64) {
 	if missingCount := int(index/wordBits) + 1 - len(*s); missingCount > 0 {
 		*s = append(*s, make([]uint64, missingCount)...)
 	}
@@ -39,11 +39,11 @@ func (s *State) TakeChanges() *Changes {
 		changes[list], base.changed = base.changed, nil
 		// The base may never edit again the records in which the overlay now differs from it, or which the overlay lacks.
 		for _, index := range slices.Concat(records.overrides.indices, records.ledgerOverrides.indices) {
-			changes[list].add(uint64(index))
-			base.changed.add(uint64(index))
+			changes[list].addIndex(uint64(index))
+			base.changed.addIndex(uint64(index))
 		}
 		for index := records.count; index < base.count; index++ {
-			base.changed.add(index)
+			base.changed.addIndex(index)
 		}
 	}
 	return &changes

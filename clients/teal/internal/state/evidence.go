@@ -34,7 +34,7 @@ func NewVoteConflict(verifier *committee.Verifier, evidence *types.VoteEvidence)
 
 // GetClaims returns the two signatures, after CheckOffender.
 func (c Conflict) GetClaims(groups []types.Group) []committee.Claim {
-	key := c.verifier.GetKey(&groups[c.Offender].PublicKey)
+	key := c.verifier.ParseKey(&groups[c.Offender].PublicKey)
 	c.claims[0].Key, c.claims[1].Key = key, key
 	return c.claims[:]
 }

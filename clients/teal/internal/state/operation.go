@@ -335,7 +335,7 @@ func (t *transition) openAccounts(member uint64, payload *types.OpenAccounts) er
 	if t.version.HasGovernedLimits() {
 		t.replaceAllowance(member, allowance-count)
 	}
-	t.accounts.resize(first + count)
+	t.accounts.resizeRecords(first + count)
 	for index := range count {
 		t.editAccount(first+index).Initialize(&payload.PublicKeys[index], 0, member)
 	}

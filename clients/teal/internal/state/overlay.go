@@ -30,14 +30,14 @@ func (s *State) CloneOverlay() *State {
 // Release detaches an overlay from its base. The overlay must not be used afterwards.
 func (s *State) Release() {
 	for _, records := range s.getTables() {
-		records.detach()
+		records.detachOverlay()
 	}
 }
 
 // Compact frees the records of an overlay that equal those of its base.
 func (s *State) Compact() {
 	for _, records := range s.getTables() {
-		records.compact()
+		records.compactOverlay()
 	}
 }
 
@@ -71,7 +71,7 @@ func (t *table) newOverlay() *table {
 func (t *table) cloneOverlay() *table {
 	clone := t.base.newOverlay()
 	clone.count = t.count
-	clone.overrides, clone.ledgerOverrides = t.overrides.clone(), t.ledgerOverrides.clone()
+	clone.overrides, clone.ledgerOverrides = t.overrides.cloneRecords(), t.ledgerOverrides.cloneRecords()
 	return clone
 }
 
@@ -80,23 +80,23 @@ func (t *table) copyBaseTree() {
 	t.tree = t.base.tree.Clone(overlayBaseHeight)
 }
 
-func (t *table) detach() {
+func (t *table) detachOverlay() {
 	t.base.overlays = slices.DeleteFunc(t.base.overlays, func(other *table) bool { return other == t })
 }
 
 // overrideRecord makes a record of an overlay independent of its base and returns it, or nil if the
 // overlay has none at index. Every record that the base lacks has such an override.
 func (t *table) overrideRecord(index uint64) []byte {
-	record := t.overrides.find(index)
+	record := t.overrides.findRecord(index)
 	switch {
 	case index >= t.count:
 		return nil
 	case record != nil:
 		return record
 	case index >= t.base.count:
-		return t.overrides.add(index, t.count, make([]byte, t.RecordSize))
+		return t.overrides.addRecord(index, t.count, make([]byte, t.RecordSize))
 	}
-	return t.overrides.add(index, t.count, t.getRecord(index, nil))
+	return t.overrides.addRecord(index, t.count, t.getRecord(index, nil))
 }
 
 // overrideLedgerFields is overrideRecord for only the ledger fields of an account.
@@ -104,20 +104,20 @@ func (t *table) overrideLedgerFields(index uint64) []byte {
 	if index >= t.count {
 		return nil
 	}
-	if record := t.overrides.find(index); record != nil {
+	if record := t.overrides.findRecord(index); record != nil {
 		return getLedgerFields(record)
 	}
-	if fields := t.ledgerOverrides.find(index); fields != nil {
+	if fields := t.ledgerOverrides.findRecord(index); fields != nil {
 		return fields
 	}
-	return t.ledgerOverrides.add(index, t.count, getLedgerFields(t.base.getStored(index)))
+	return t.ledgerOverrides.addRecord(index, t.count, getLedgerFields(t.base.getStored(index)))
 }
 
-func (t *table) compact() {
-	t.ledgerOverrides.retain(func(index uint64, fields []byte) bool {
-		return index < t.count && t.overrides.find(index) == nil && !bytes.Equal(fields, getLedgerFields(t.base.getStored(index)))
+func (t *table) compactOverlay() {
+	t.ledgerOverrides.retainRecords(func(index uint64, fields []byte) bool {
+		return index < t.count && t.overrides.findRecord(index) == nil && !bytes.Equal(fields, getLedgerFields(t.base.getStored(index)))
 	})
-	t.overrides.retain(func(index uint64, record []byte) bool {
+	t.overrides.retainRecords(func(index uint64, record []byte) bool {
 		return index < t.count && (index >= t.base.count || !bytes.Equal(record, t.base.getStored(index)))
 	})
 }
@@ -125,13 +125,13 @@ func (t *table) compact() {
 func (t *table) swapWithBase() {
 	base, baseCount, overlayCount := t.base, t.base.count, t.count
 	for _, version := range []*table{t, base} {
-		version.resize(max(baseCount, overlayCount))
+		version.resizeRecords(max(baseCount, overlayCount))
 		version.computeRoot()
 	}
-	t.compact()
+	t.compactOverlay()
 	t.overrides.swapRecords(base.editRecord)
 	t.ledgerOverrides.swapRecords(base.editLedgerFields)
 	base.tree.SwapUpperLevels(t.tree)
-	t.resize(baseCount)
-	base.resize(overlayCount)
+	t.resizeRecords(baseCount)
+	base.resizeRecords(overlayCount)
 }

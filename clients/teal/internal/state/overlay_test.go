@@ -18,7 +18,7 @@ func TestOverlaysMatchIndependentCopies(t *testing.T) {
 		switch index := random.IntN(len(states)); random.IntN(8) {
 		case 0:
 			count := random.IntN(400)
-			states[index].accounts.resize(uint64(count))
+			states[index].accounts.resizeRecords(uint64(count))
 			expected[index] = append(expected[index], make([]byte, count*types.AccountSize)...)[:count*types.AccountSize]
 		case 1:
 			base.Swap(states[1])

@@ -10,8 +10,8 @@ type recordMap struct {
 	slabs     [][]byte
 }
 
-// find returns the record of an index, or nil.
-func (m *recordMap) find(index uint64) []byte {
+// findRecord returns the record of an index, or nil.
+func (m *recordMap) findRecord(index uint64) []byte {
 	if index >= uint64(len(m.positions)) || m.positions[index] == 0 {
 		return nil
 	}
@@ -24,8 +24,8 @@ func (m *recordMap) getAt(position int) []byte {
 	return slab[position%slabRecords*size:][:size]
 }
 
-// add stores and returns a copy of record for an absent index, which must be below indexCount.
-func (m *recordMap) add(index, indexCount uint64, record []byte) []byte {
+// addRecord stores and returns a copy of record for an absent index, which must be below indexCount.
+func (m *recordMap) addRecord(index, indexCount uint64, record []byte) []byte {
 	if index >= uint64(len(m.positions)) {
 		m.positions = append(m.positions, make([]uint32, int(indexCount)-len(m.positions))...)
 	}
@@ -37,8 +37,8 @@ func (m *recordMap) add(index, indexCount uint64, record []byte) []byte {
 	return append(m.getAt(position)[:0], record...)
 }
 
-// retain calls isKept once for each record, and deletes those for which it returns false.
-func (m *recordMap) retain(isKept func(index uint64, record []byte) bool) {
+// retainRecords calls isKept once for each record, and deletes those for which it returns false.
+func (m *recordMap) retainRecords(isKept func(index uint64, record []byte) bool) {
 	kept := m.indices[:0]
 	for position, index := range m.indices {
 		if record := m.getAt(position); isKept(uint64(index), record) {
@@ -65,15 +65,15 @@ func (m *recordMap) swapRecords(edit func(index uint64) []byte) {
 	}
 }
 
-func (m *recordMap) clone() recordMap {
+func (m *recordMap) cloneRecords() recordMap {
 	var clone recordMap
 	for position, index := range m.indices { // A copy of positions would cost as much for an empty map.
-		clone.add(uint64(index), uint64(len(m.positions)), m.getAt(position))
+		clone.addRecord(uint64(index), uint64(len(m.positions)), m.getAt(position))
 	}
 	return clone
 }
 
-func (m *recordMap) measure() int {
+func (m *recordMap) measureBytes() int {
 	size := 4 * (len(m.positions) + len(m.indices))
 	if len(m.indices) > 0 {
 		size += len(m.indices) * len(m.getAt(0))
@@ -81,4 +81,4 @@ func (m *recordMap) measure() int {
 	return size
 }
 
-func (m *recordMap) deleteAll() { m.retain(func(uint64, []byte) bool { return false }) }
+func (m *recordMap) deleteAll() { m.retainRecords(func(uint64, []byte) bool { return false }) }

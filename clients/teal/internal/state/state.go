@@ -71,7 +71,7 @@ func (s *State) Clone() *State {
 func (s *State) Assign(source *State) {
 	s.Core, s.registryCache, s.windowIndices = source.Core, source.registryCache, nil
 	for list, records := range s.getTables() {
-		records.assign(source.getTables()[list])
+		records.assignRecords(source.getTables()[list])
 	}
 }
 
@@ -189,7 +189,7 @@ func (s *State) fillSummary(header *types.BlockHeader) {
 func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.GenesisValidator) types.SetEntry {
 	groupID, first := uint64(len(s.Core.Groups)), s.validators.count
 	group := types.Group{Member: member, PublicKey: key, FirstValidator: first, ValidatorCount: uint64(len(validators))}
-	s.validators.resize(first + group.ValidatorCount)
+	s.validators.resizeRecords(first + group.ValidatorCount)
 	for index, validator := range validators {
 		group.Stake += validator.Stake
 		record := types.Validator{PublicKey: validator.PublicKey, Stake: validator.Stake, GroupID: groupID, Member: member}
@@ -214,7 +214,7 @@ func (s *State) MeasureRecords() (size int) {
 func (s *State) Measure() int {
 	size := windowIndexBytes * countMatches(s.windowIndices, func(index *windowIndex) bool { return index != nil })
 	for _, records := range s.getTables() {
-		size += records.measure()
+		size += records.measureBytes()
 	}
 	return size
 }

@@ -51,7 +51,7 @@ func TestRevertRestoresEveryEarlierState(t *testing.T) {
 	var blocks []*types.SignedBlock
 	var encodings, undoLogs [][]byte
 	for step := range 24 {
-		candidates := state.Candidates{Certificates: builder.Certify(), Operations: []types.SignedOperation{drawOperation(builder, random, step)}}
+		candidates := state.Candidates{Certificates: builder.CertifyBlock(), Operations: []types.SignedOperation{drawOperation(builder, random, step)}}
 		if step%6 == 4 { // Two operations change one account.
 			rotation, _ := types.Decode[types.RotateAccountKey](candidates.Operations[0].Operation.Payload)
 			candidates.Operations = append(candidates.Operations, builder.SignOperation(types.KindIssue, 0, &types.SupplyChange{Account: rotation.Account, Amount: 1}))
@@ -98,7 +98,7 @@ func TestImportReusesTheHashesOfAConfirmedBlockOnlyWhileTheyAreCurrent(t *testin
 			operations = append(operations, drawOperation(builder, random, step))
 		}
 		competitor := builder.Fork().ExtendRandomly(random, 1, 10, true)
-		block := builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: operations},
+		block := builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock(), Operations: operations},
 			builder.SignSequence(random, builder.DrawSenders(random, 30)...))
 		applyAndRevert := func(applied *types.SignedBlock, options state.Options) {
 			undo, err := current.ApplyBlock(builder.Verifier, applied, options)

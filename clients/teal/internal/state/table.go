@@ -53,11 +53,11 @@ func (t *table) getRecord(index uint64, buffer []byte) []byte {
 	if t.base == nil {
 		return t.getStored(index)
 	}
-	if record := t.overrides.find(index); record != nil {
+	if record := t.overrides.findRecord(index); record != nil {
 		return record
 	}
 	record := t.base.getStored(index)
-	if fields := t.ledgerOverrides.find(index); fields != nil {
+	if fields := t.ledgerOverrides.findRecord(index); fields != nil {
 		record = append(buffer[:0], record...)
 		copy(getLedgerFields(record), fields)
 	}
@@ -98,7 +98,7 @@ func (t *table) editLedgerFields(index uint64) []byte {
 
 func (t *table) markChanged(index uint64) {
 	if t.base == nil {
-		t.changed.add(index)
+		t.changed.addIndex(index)
 	}
 	if t.tree != nil {
 		t.tree.Mark(uint32(index))
@@ -121,8 +121,8 @@ func (t *table) readRecords(start, end uint64, buffer *[]byte) []byte {
 
 func (t *table) readAll() []byte { return t.readRecords(0, t.count, new([]byte)) }
 
-// resize truncates the table or appends zero records.
-func (t *table) resize(count uint64) {
+// resizeRecords truncates the table or appends zero records.
+func (t *table) resizeRecords(count uint64) {
 	for _, overlay := range t.overlays {
 		for index := count; index < t.count; index++ {
 			overlay.overrideRecord(index)
@@ -141,9 +141,9 @@ func (t *table) resize(count uint64) {
 	}
 }
 
-// assign gives t the records of source. It edits only what differs, so the overlays of t stay small.
-func (t *table) assign(source *table) {
-	t.resize(source.count)
+// assignRecords gives t the records of source. It edits only what differs, so the overlays of t stay small.
+func (t *table) assignRecords(source *table) {
+	t.resizeRecords(source.count)
 	buffer := make([]byte, t.RecordSize)
 	for index := range source.count {
 		record := source.getRecord(index, buffer)
@@ -203,8 +203,8 @@ func (t *table) computeChunkRoots() []types.Root {
 	return roots
 }
 
-func (t *table) measure() int {
-	size := len(t.data) + t.overrides.measure() + t.ledgerOverrides.measure()
+func (t *table) measureBytes() int {
+	size := len(t.data) + t.overrides.measureBytes() + t.ledgerOverrides.measureBytes()
 	if t.tree != nil {
 		size += t.tree.Measure()
 	}

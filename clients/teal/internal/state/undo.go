@@ -63,7 +63,7 @@ func (s *State) revertPrefix(undo *Undo, body *types.BlockBody, transferCount in
 	for _, change := range slices.Backward(undo.Accounts) {
 		*s.editAccount(change.Index) = change.Previous
 	}
-	s.accounts.resize(undo.AccountCount)
+	s.accounts.resizeRecords(undo.AccountCount)
 	for index := transferCount - 1; index >= 0; index-- {
 		transfer := body.Transfers.Get(index)
 		s.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce(), transfer.GetPreviousHash())
@@ -77,7 +77,7 @@ func (s *State) revertPrefix(undo *Undo, body *types.BlockBody, transferCount in
 	for _, change := range undo.Validators {
 		copy(s.validators.editRecord(change.Index), change.Previous[:])
 	}
-	s.validators.resize(undo.ValidatorCount)
+	s.validators.resizeRecords(undo.ValidatorCount)
 	core := undo.Core
 	if undo.HasRegistry {
 		s.registryCache = registryCache{}

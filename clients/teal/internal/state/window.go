@@ -63,11 +63,11 @@ func (s *State) setReferenceEntry(index uint64, entry *types.ReferenceEntry) {
 // resizeWindows gives the state one window for each of its ledgers. New windows are empty.
 func (s *State) resizeWindows() {
 	count := len(s.Core.Ledgers)
-	s.references.resize(uint64(count) * types.WindowEntries)
+	s.references.resizeRecords(uint64(count) * types.WindowEntries)
 	s.windowIndices = slices.Delete(s.windowIndices, min(count, len(s.windowIndices)), len(s.windowIndices))
 }
 
-func (s *State) getWindowIndex(member uint64) *windowIndex {
+func (s *State) ensureWindowIndex(member uint64) *windowIndex {
 	for member >= uint64(len(s.windowIndices)) {
 		s.windowIndices = append(s.windowIndices, nil)
 	}
@@ -82,7 +82,7 @@ func (s *State) getWindowIndex(member uint64) *windowIndex {
 }
 
 func (s *State) hasReference(member uint64, reference types.Reference) bool {
-	index := s.getWindowIndex(member)
+	index := s.ensureWindowIndex(member)
 	for link := *index.getHead(reference); link != 0; link = index.next[link-1] {
 		if s.getReferenceEntry(member*types.WindowEntries+uint64(link-1)).GetReference() == reference {
 			return true

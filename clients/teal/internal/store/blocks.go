@@ -27,7 +27,7 @@ func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent
 	if err != nil {
 		return err
 	}
-	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, position, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
+	if err := s.database.executeStatement("INSERT OR REPLACE INTO blocks (root, position, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
 		root[:], block.Header.Position.Encoded, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location,
 			uint32(len(keys))}), effects); err != nil {
 		return err
@@ -147,7 +147,7 @@ func (s *Store) DeleteBlocks(roots []types.Root) error {
 
 func (s *Store) executeForRoots(query string, roots []types.Root) error {
 	for _, root := range roots {
-		if err := s.database.execute(query, root[:]); err != nil {
+		if err := s.database.executeStatement(query, root[:]); err != nil {
 			return err
 		}
 	}
@@ -188,10 +188,10 @@ func (s *Store) CountDamagedBlocks() int64 { return s.damagedBlockCount.Load() }
 func (s *Store) PutHandoff(record *types.FinalizedRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.database.execute("INSERT OR IGNORE INTO handoffs VALUES (?, ?)", record.SetNumber, durable.Seal(record)); err != nil {
+	if err := s.database.executeStatement("INSERT OR IGNORE INTO handoffs VALUES (?, ?)", record.SetNumber, durable.Seal(record)); err != nil {
 		return err
 	}
-	return s.commit()
+	return s.commitTransaction()
 }
 
 // GetHandoffs implements chain.Archive.
@@ -222,7 +222,7 @@ func (s *Store) commitFinality(finality *chain.Finality) error {
 	if err := s.putSetting("finality", finality); err != nil {
 		return err
 	}
-	if err := s.commit(); err != nil {
+	if err := s.commitTransaction(); err != nil {
 		return err
 	}
 	return s.noteFinality(finality)
@@ -255,7 +255,7 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	if err := s.markSparseVolumes("effects IS NOT NULL"); err != nil {
 		return err
 	}
-	if err := s.database.execute("DELETE FROM blocks WHERE effects IS NOT NULL"); err != nil {
+	if err := s.database.executeStatement("DELETE FROM blocks WHERE effects IS NOT NULL"); err != nil {
 		return err
 	}
 	if err := s.insertFinalized(block); err != nil {

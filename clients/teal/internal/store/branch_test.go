@@ -57,11 +57,11 @@ func TestFinalizationAfterAStallReadsOnlyTheLatestBlocks(t *testing.T) {
 	const stallBlockCount = 200
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	f.extend(builder, stallBlockCount, false)
+	f.extendChain(builder, stallBlockCount, false)
 	counting := &readCountingStore{Store: f.store}
 	f.Store = counting
 	for f.GetFinalized().Header.Height == 0 {
-		f.extend(builder, 1, true)
+		f.extendChain(builder, 1, true)
 	}
 	f.checkHead(builder.Block)
 	f.checkStoredCheckpoints()
@@ -95,9 +95,9 @@ func TestRandomBranchesKeepBothStatesAndCheckpointsExact(t *testing.T) {
 			for range 3 {
 				head = f.importRandomBranches(head, 60)
 				if f.random.IntN(2) == 0 {
-					testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+					testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 				}
-				f.extend(head, 8, true)
+				f.extendChain(head, 8, true)
 				f.checkHead(head.Block)
 				expected := f.GetView().Checkpoint.StateRoot
 				stored, err := f.store.LoadState(expected)
@@ -142,13 +142,13 @@ func TestTreesShrinkInAStallAndReturnAfterItsDrain(t *testing.T) {
 	builder := testchain.New(t, 50, 1, 100, testchain.UseVersion2)
 	f := newFixture(t, builder)
 	fullBytes, other := f.GetHeadState().Measure(), builder.Fork()
-	f.extend(builder, 20, false)
-	f.extend(other, 21, false)
+	f.extendChain(builder, 20, false)
+	f.extendChain(other, 21, false)
 	f.checkHead(other.Block)
 	if size := f.GetHeadState().Measure(); size >= fullBytes || f.GetView().StateBytes != fullBytes {
 		t.Errorf("in the stall: size=%d and StateBytes=%d, expected less than and exactly %d", size, f.GetView().StateBytes, fullBytes)
 	}
-	f.extend(other, 265, true)
+	f.extendChain(other, 265, true)
 	f.checkHead(other.Block)
 	if size := f.GetHeadState().Measure(); size != fullBytes {
 		t.Errorf("after the drain: size=%d, expected %d", size, fullBytes)

@@ -11,7 +11,7 @@ import (
 
 // markSparseVolumes notes the block files from which the blocks that match condition are about to be deleted.
 func (s *Store) markSparseVolumes(condition string, arguments ...any) error {
-	return s.database.execute("INSERT OR IGNORE INTO sparse_volumes SELECT volume FROM blocks WHERE "+condition, arguments...)
+	return s.database.executeStatement("INSERT OR IGNORE INTO sparse_volumes SELECT volume FROM blocks WHERE "+condition, arguments...)
 }
 
 // CompactVolume examines one closed block file from which orphaned blocks were deleted. If less than
@@ -26,7 +26,7 @@ func (s *Store) CompactVolume() error {
 	if err := s.compactVolume(volumes[0]); err != nil && !durable.IsLost(err) {
 		return err
 	}
-	return s.database.execute("DELETE FROM sparse_volumes WHERE volume = ?", volumes[0])
+	return s.database.executeStatement("DELETE FROM sparse_volumes WHERE volume = ?", volumes[0])
 }
 
 func (s *Store) compactVolume(volume uint32) error {
@@ -52,7 +52,7 @@ func (s *Store) compactVolume(volume uint32) error {
 		}
 	}
 	// No durable row may name the file once it is gone.
-	if err := s.commit(); err != nil {
+	if err := s.commitTransaction(); err != nil {
 		return err
 	}
 	return os.Remove(path)
@@ -72,5 +72,5 @@ func (s *Store) moveBlock(entry *blockEntry) error {
 		return err
 	}
 	root := block.Header.ComputeRoot()
-	return s.database.execute("UPDATE blocks SET volume = ?, entry = ? WHERE root = ?", entry.Location.Volume, durable.Seal(entry), root[:])
+	return s.database.executeStatement("UPDATE blocks SET volume = ?, entry = ? WHERE root = ?", entry.Location.Volume, durable.Seal(entry), root[:])
 }

@@ -17,7 +17,7 @@ func (f *fixture) compactActiveVolume(builder *testchain.Builder) *types.SignedB
 	orphan := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(99)},
 		Body: types.BlockBody{Transfers: make(types.Transfers, 40_000*types.TransferSize), Results: make([]byte, 40_000)}}
 	testchain.Check(f.t, f.store.PutBlock(orphan.Header.ComputeRoot(), orphan, new(chain.Effects)))
-	block := f.extend(builder, 1, true)[0]
+	block := f.extendChain(builder, 1, true)[0]
 	testchain.Check(f.t, f.store.DeleteBlocks([]types.Root{orphan.Header.ComputeRoot()}))
 	testchain.Check(f.t, f.store.CompactVolume())
 	return block
@@ -26,12 +26,12 @@ func (f *fixture) compactActiveVolume(builder *testchain.Builder) *types.SignedB
 func TestOrphanedBlocksAreFreedAndOthersSurvive(t *testing.T) {
 	builder := testchain.New(t, 8, 1, 8)
 	f := newFixture(t, builder)
-	blocks := f.extend(builder, 4, true)
+	blocks := f.extendChain(builder, 4, true)
 	blocks = append(blocks, f.compactActiveVolume(builder))
 	if _, err := os.Stat(durable.GetVolumePath(filepath.Join(f.directory, "blocks"), 0)); !os.IsNotExist(err) {
 		t.Errorf("the first block file has error=%v, expected it to be deleted", err)
 	}
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 	f.checkHead(blocks[len(blocks)-1])
 	f.checkIndexed(blocks, true)
 }
@@ -39,11 +39,11 @@ func TestOrphanedBlocksAreFreedAndOthersSurvive(t *testing.T) {
 func TestHighestCertificateOnASideBranchSurvivesARestart(t *testing.T) {
 	builder := testchain.New(t, 8, 1, 8, testchain.UseVersion2)
 	f, side := newFixture(t, builder), builder.Fork()
-	certified := f.extend(side, 1, false)[0].Header.ComputeRoot()
-	f.extend(builder, 3, false)
-	testchain.Check(t, f.AddCertificate(&side.Certify()[0], side.State.GetCommittee(), nowMs))
+	certified := f.extendChain(side, 1, false)[0].Header.ComputeRoot()
+	f.extendChain(builder, 3, false)
+	testchain.Check(t, f.AddCertificate(&side.CertifyBlock()[0], side.State.GetCommittee(), nowMs))
 	testchain.Check(t, f.store.Sync())
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 	testchain.Check(t, f.PruneBranches(nowMs))
 	block, err := f.BuildBlock(f.SelectParent(500, nowMs), 500, state.Candidates{})
 	testchain.Check(t, err)
@@ -55,7 +55,7 @@ func TestHighestCertificateOnASideBranchSurvivesARestart(t *testing.T) {
 func TestBlockThatMovesTwiceDuringAReadIsNotDamage(t *testing.T) {
 	builder := testchain.New(t, 8, 1, 8)
 	f, moveCount := newFixture(t, builder), 0
-	testchain.Check(t, f.store.ReadBlockWithHook(f.extend(builder, 1, true)[0].Header.ComputeRoot(), func() {
+	testchain.Check(t, f.store.ReadBlockWithHook(f.extendChain(builder, 1, true)[0].Header.ComputeRoot(), func() {
 		if moveCount < 2 {
 			moveCount++
 			f.compactActiveVolume(builder)

@@ -25,8 +25,8 @@ func TestLostCommitsAreDamage(t *testing.T) {
 	for _, pattern := range []string{"chain.sqlite*", "chain.sqlite-wal", "c[ho]*", "commits.*"} { // The last two include the count of commits.
 		builder := testchain.New(t, 50, 4, 100)
 		f := newFixture(t, builder)
-		testchain.Check(t, f.crash(func() {}))
-		f.extend(builder, 20, true)
+		testchain.Check(t, f.crashAndRestore(func() {}))
+		f.extendChain(builder, 20, true)
 		directory := t.TempDir()
 		testchain.Check(t, os.CopyFS(directory, os.DirFS(f.directory)))
 		paths, _ := filepath.Glob(filepath.Join(directory, pattern))
@@ -42,8 +42,8 @@ func TestLostCommitsAreDamage(t *testing.T) {
 func TestRestartCountsACommitThatACrashLeftUncounted(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f, before := newFixture(t, builder), t.TempDir()
-	f.extend(builder, 1, false)
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {}), os.CopyFS(before, os.DirFS(f.directory))))
+	f.extendChain(builder, 1, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {}), os.CopyFS(before, os.DirFS(f.directory))))
 	restoreFiles := func(pattern string) func() {
 		return func() {
 			paths, _ := filepath.Glob(filepath.Join(before, pattern))
@@ -52,10 +52,10 @@ func TestRestartCountsACommitThatACrashLeftUncounted(t *testing.T) {
 			}
 		}
 	}
-	f.extend(builder, 1, false)
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(restoreFiles("commits.*"))))
+	f.extendChain(builder, 1, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(restoreFiles("commits.*"))))
 	f.checkHead(builder.Block) // The node now offers this block without another commit.
-	if err := f.crash(restoreFiles("chain.sqlite*")); !errors.Is(err, durable.ErrDamaged) {
+	if err := f.crashAndRestore(restoreFiles("chain.sqlite*")); !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
 	}
 }
@@ -89,7 +89,7 @@ func TestFlippedBitInAnIndexGivesNoWrongAnswer(t *testing.T) {
 	const pageBytes, cellCountOffset, flippedByteCount = store.PageBytes, 4, 24
 	builder := testchain.New(t, 50, 1, 100)
 	f := newFixture(t, builder)
-	blocks := f.extend(builder, 7, true)[:4]
+	blocks := f.extendChain(builder, 7, true)[:4]
 	reader, path := f.getReader(), filepath.Join(f.directory, "chain.sqlite")
 	expected := queryHistory(reader, blocks)
 	testchain.Check(t, f.store.Close())
@@ -133,7 +133,7 @@ func (s trimmingStore) Finalize([]types.Root, *chain.Finality) error {
 func TestUncommittedCheckpointsDoNotDisplaceTheLastUsableOne(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	f.extend(builder, 40, false)
+	f.extendChain(builder, 40, false)
 	f.Store = trimmingStore{f.store}
 	var err error
 	for err == nil {
@@ -142,7 +142,7 @@ func TestUncommittedCheckpointsDoNotDisplaceTheLastUsableOne(t *testing.T) {
 	if !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 }
 
 type fullStore struct{ *store.Store }

@@ -75,7 +75,7 @@ func IsSystemError(err error) bool {
 	return isErrno || isSQLite
 }
 
-func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
+func (d *database) prepareStatement(query string) (statement *sql.Stmt, err error) {
 	statement = d.statements[query]
 	if statement == nil {
 		statement, err = d.connection.PrepareContext(context.Background(), query)
@@ -87,18 +87,18 @@ func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
 	return statement, nil
 }
 
-// execute runs a statement inside the open transaction.
-func (d *database) execute(query string, arguments ...any) error {
+// executeStatement runs a statement inside the open transaction.
+func (d *database) executeStatement(query string, arguments ...any) error {
 	if d.failure != nil {
 		return d.failure
 	}
 	if !d.inTransaction {
 		d.inTransaction = true
-		if err := d.execute("BEGIN"); err != nil {
+		if err := d.executeStatement("BEGIN"); err != nil {
 			return err
 		}
 	}
-	statement, err := d.prepare(query)
+	statement, err := d.prepareStatement(query)
 	if err == nil {
 		_, err = statement.Exec(arguments...)
 	}
@@ -108,11 +108,11 @@ func (d *database) execute(query string, arguments ...any) error {
 	return d.failure
 }
 
-func (d *database) commit() error {
+func (d *database) commitTransaction() error {
 	if !d.inTransaction {
 		return d.failure
 	}
-	err := d.execute("COMMIT")
+	err := d.executeStatement("COMMIT")
 	d.inTransaction = false
 	return err
 }
@@ -128,7 +128,7 @@ func (d *database) scanRows(query string, arguments []any, visit func() error, t
 }
 
 func (d *database) runQuery(query string, arguments []any, visit func() error, targets []any) error {
-	statement, err := d.prepare(query)
+	statement, err := d.prepareStatement(query)
 	if err != nil {
 		return err
 	}
@@ -181,8 +181,8 @@ func queryFirst[T any](d *database, query string, arguments ...any) (*T, error) 
 	return &values[0], nil
 }
 
-// close discards the open transaction.
-func (d *database) close() (err error) {
+// closeConnection discards the open transaction.
+func (d *database) closeConnection() (err error) {
 	for _, statement := range d.statements {
 		err = errors.Join(err, statement.Close())
 	}

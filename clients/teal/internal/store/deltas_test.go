@@ -54,11 +54,11 @@ func TestDeltasFollowReorgsNewAccountsAndRestarts(t *testing.T) {
 		for range 12 { // Finality lags, so the head has accounts that the checkpoint lacks.
 			member := f.random.Uint64N(testchain.MemberCount)
 			operation := head.SignOperation(types.KindOpenAccounts, member, &types.OpenAccounts{PublicKeys: []types.EdKey{head.NewKey("opened")}})
-			candidates := state.Candidates{Certificates: head.Certify(), Operations: []types.SignedOperation{operation}}
+			candidates := state.Candidates{Certificates: head.CertifyBlock(), Operations: []types.SignedOperation{operation}}
 			testchain.Check(t, f.Import(head.Extend(1, candidates, head.SignSequence(f.random, head.DrawSenders(f.random, 1)...)), nowMs))
 		}
 		if round%2 == 1 {
-			testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+			testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 		}
 		f.checkStoredCheckpoints()
 		if sizes := f.measureStateFiles(); round == 0 && sizes[len(sizes)-2] > sizes[len(sizes)-1]/20 {
@@ -73,7 +73,7 @@ func TestWholeStateReplacesTheDeltasOnceTheyAreAsLarge(t *testing.T) {
 	f.store.EnableDeltas()
 	var fileCounts []int
 	for range 16 {
-		f.extend(builder, 4, true)
+		f.extendChain(builder, 4, true)
 		f.checkStoredCheckpoints()
 		fileCounts = append(fileCounts, len(f.measureStateFiles()))
 	}
@@ -86,12 +86,12 @@ func TestCheckpointThatIsSupersededDuringItsWriteLeavesNoPartialFile(t *testing.
 	builder := testchain.New(t, 50, 1, 100)
 	f := newFixture(t, builder)
 	f.store.EnableDeltas()
-	f.extend(builder, 16, true)
+	f.extendChain(builder, 16, true)
 	lockCount := 0
 	testchain.Check(t, f.WriteDeferredCheckpoint(func(action func()) {
 		lockCount++
 		if lockCount == 3 {
-			f.extend(builder, 8, true)
+			f.extendChain(builder, 8, true)
 		}
 		action()
 	}))

@@ -3,7 +3,7 @@ package store
 import "puddlewick.example/puddlewick/clients/teal/internal/types"
 
 // Crash closes the store without committing.
-func (s *Store) Crash() error { return s.release() }
+func (s *Store) Crash() error { return s.releaseFiles() }
 
 // RunFailingQuery makes one read fail.
 func (s *Store) RunFailingQuery() error {

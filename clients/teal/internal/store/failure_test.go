@@ -27,7 +27,7 @@ func TestFailedRootsOutliveTheirBodies(t *testing.T) {
 		}
 	}
 	slotStartMs := builder.Verifier.GetSlotStartMs(1)
-	testchain.Check(t, f.AddCertificate(&builder.Certify()[0], builder.State.GetCommittee(), slotStartMs))
+	testchain.Check(t, f.AddCertificate(&builder.CertifyBlock()[0], builder.State.GetCommittee(), slotStartMs))
 	if f.IsProcessed(first.Header.ComputeRoot()) {
 		t.Fatal("a certified block without its body counts as processed, expected that sync may fetch it")
 	}

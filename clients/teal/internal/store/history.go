@@ -78,7 +78,7 @@ func (s *Store) PutAncestor(childRoot types.Root, blocks ...*types.SignedBlock) 
 		return err
 	}
 	s.database.failure = s.insertAncestors(childRoot, blocks)
-	return cmp.Or(s.commit(), s.updateHistoryStart())
+	return cmp.Or(s.commitTransaction(), s.updateHistoryStart())
 }
 
 // checkContinuation fails if blocks, by descending position, pass over the latest finalized block that the store
@@ -110,7 +110,7 @@ func (s *Store) checkContinuation(end types.Position, blocks []*types.SignedBloc
 
 func (s *Store) insertAncestors(childRoot types.Root, blocks []*types.SignedBlock) error {
 	for _, block := range blocks {
-		if err := s.database.execute("UPDATE blocks SET has_parent = 1 WHERE root = ?", childRoot[:]); err != nil {
+		if err := s.database.executeStatement("UPDATE blocks SET has_parent = 1 WHERE root = ?", childRoot[:]); err != nil {
 			return err
 		}
 		childRoot = block.Header.ComputeRoot()

@@ -149,11 +149,12 @@ func (s *Store) insertIndexRows(rows []indexRow) error {
 			arguments = append(arguments, int64(row.sender), int64(row.lastNonce), int64(row.position.Encoded), int64(row.lastNonce+1-uint64(row.count)))
 			lastSlot = max(lastSlot, row.position.GetSlot())
 		}
-		if err := s.database.execute(query, arguments...); err != nil {
+		if err := s.database.executeStatement(query, arguments...); err != nil {
 			return err
 		}
 	}
-	return s.database.execute("INSERT INTO buckets VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row_count = row_count + ?2, last_slot = max(last_slot, ?3)",
+	return s.database.executeStatement("INSERT INTO buckets VALUES (?1, ?2, ?3) "+
+		"ON CONFLICT DO UPDATE SET row_count = row_count + ?2, last_slot = max(last_slot, ?3)",
 		buckets[0], len(rows), lastSlot)
 }
 

@@ -63,7 +63,7 @@ func (s *Store) commitAndCount() error {
 	if err := s.putSetting(settingCommitCount, &s.commitCount); err != nil {
 		return err
 	}
-	if err := s.database.commit(); err != nil {
+	if err := s.database.commitTransaction(); err != nil {
 		return err
 	}
 	return s.commits.Write(s.commitCount)

@@ -20,9 +20,9 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 	for range 3 {
 		large := builder.ExtendRandomly(f.random, 2, 600, true) // It is read through its lookup table.
 		testchain.Check(t, f.Import(large, nowMs))
-		blocks = append(append(blocks, large), f.extend(builder, 4, true)...)
+		blocks = append(append(blocks, large), f.extendChain(builder, 4, true)...)
 	}
-	f.extend(builder, 70, true) // More than one page of headers.
+	f.extendChain(builder, 70, true) // More than one page of headers.
 	checkMisses := func() {
 		earliestSlot := f.store.GetEarliestSlot()
 		for _, block := range blocks {
@@ -75,7 +75,7 @@ func TestCancelledScanStopsAndKeepsItsProgress(t *testing.T) {
 	sendersBySlot := map[int][]uint64{1: {0, 1, 2}, 6: {1}, 20: {2}}
 	for slot := 1; slot <= 28; slot++ {
 		transfers := builder.SignSequence(f.random, sendersBySlot[slot]...)
-		testchain.Check(t, f.Import(builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers), nowMs))
+		testchain.Check(t, f.Import(builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, transfers), nowMs))
 	}
 	testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(types.NewPlainPosition(earliestSlot))))
 	for lastNonce, expected := range []error{nil, durable.ErrDamaged} {

@@ -31,7 +31,7 @@ func TestPowerLossDoesNotHideTheLossOfASyncedCommit(t *testing.T) {
 	for range 4 {
 		before, after := t.TempDir(), t.TempDir()
 		testchain.Check(t, os.CopyFS(before, os.DirFS(f.directory)))
-		f.extend(builder, 1, false)
+		f.extendChain(builder, 1, false)
 		testchain.Check(t, errors.Join(f.store.Sync(), os.CopyFS(after, os.DirFS(f.directory))))
 		// Damage removes the last commit from the write-ahead log, and the power loss undoes what was not flushed.
 		for _, name := range []string{"chain.sqlite-wal", "commits.0", "commits.1"} {

@@ -17,7 +17,7 @@ func newCountedEpoch(config *types.Config, record *types.FinalizedRecord) counte
 }
 
 func (s *Store) putCountedEpoch(entry countedEpoch) error {
-	return s.database.execute("INSERT OR REPLACE INTO counted_epochs VALUES (?, ?)", entry.Epoch, durable.Seal(&entry))
+	return s.database.executeStatement("INSERT OR REPLACE INTO counted_epochs VALUES (?, ?)", entry.Epoch, durable.Seal(&entry))
 }
 
 // findCountedEpoch returns nil if epoch does not count.
@@ -43,7 +43,7 @@ func (s *Store) IsEpochCounted(epoch uint64) (bool, error) {
 // insertRecord stores a record, and counts its epoch.
 func (s *Store) insertRecord(record *types.FinalizedRecord) error {
 	config := &s.identity.Config
-	err := s.database.execute("INSERT OR IGNORE INTO records VALUES (?, ?, ?)",
+	err := s.database.executeStatement("INSERT OR IGNORE INTO records VALUES (?, ?, ?)",
 		toOrder(record.SourceHeader.Position), toOrder(record.GetHorizon(config)), durable.Seal(record))
 	if err != nil {
 		return err
@@ -115,11 +115,11 @@ func (s *Store) Prune(cutoff types.Position) error {
 		{"DELETE FROM senders WHERE bucket IN (SELECT bucket FROM buckets WHERE last_slot < ?)", cutoff.GetSlot()},
 		{"DELETE FROM buckets WHERE last_slot < ?", cutoff.GetSlot()},
 	} {
-		if err := s.database.execute(statement.query, statement.argument); err != nil {
+		if err := s.database.executeStatement(statement.query, statement.argument); err != nil {
 			return err
 		}
 	}
-	if err := s.commit(); err != nil {
+	if err := s.commitTransaction(); err != nil {
 		return err
 	}
 	var volume uint32

@@ -114,12 +114,12 @@ func (s *Store) migrateSchema() error {
 			return fmt.Errorf("migrate to format_version=%d: %w", migration.version, err)
 		}
 	}
-	return cmp.Or(s.database.execute(fmt.Sprintf("PRAGMA user_version = %d", formatVersion)), s.database.commit())
+	return cmp.Or(s.database.executeStatement(fmt.Sprintf("PRAGMA user_version = %d", formatVersion)), s.database.commitTransaction())
 }
 
 func (s *Store) executeAll(statements []string) error {
 	for _, statement := range statements {
-		if err := s.database.execute(statement); err != nil {
+		if err := s.database.executeStatement(statement); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ func (f *fixture) extendSlots(builder *testchain.Builder, slotCount, segmentCoun
 			blocks = append(blocks, builder.ExtendSlot(builder.SignSequence(f.random, 1, 2)))
 		}
 		position := types.NewSegmentPosition(builder.Block.Header.GetSlot(), 1, 1)
-		blocks = append(blocks, builder.ExtendAt(position, state.Candidates{Certificates: builder.Certify()}, builder.SignSequence(f.random, 3)))
+		blocks = append(blocks, builder.ExtendAt(position, state.Candidates{Certificates: builder.CertifyBlock()}, builder.SignSequence(f.random, 3)))
 	}
 	f.importAll(blocks...)
 	return blocks
@@ -39,12 +39,12 @@ func TestHistoryKeepsItsOrderAcrossTheUpgradeAndWithinSlots(t *testing.T) {
 	f := newFixture(t, builder)
 	blocks := []*types.SignedBlock{builder.ExtendRandomly(f.random, 1, 3, true)}
 	upgrade := builder.SignOperation(types.KindScheduleUpgrade, 0, &types.ScheduleUpgrade{Version: 3, Epoch: 3})
-	blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: []types.SignedOperation{upgrade}}, nil))
+	blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock(), Operations: []types.SignedOperation{upgrade}}, nil))
 	for builder.Block.Header.GetSlot() < 24 {
 		blocks = append(blocks, builder.ExtendRandomly(f.random, 1, 3, true))
 	}
 	interval := builder.SignOperation(types.KindSetSegmentInterval, 0, &types.SetSegmentInterval{SegmentIntervalMs: 125})
-	blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: []types.SignedOperation{interval}}, nil))
+	blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock(), Operations: []types.SignedOperation{interval}}, nil))
 	f.importAll(blocks...)
 	blocks = append(blocks, f.extendSlots(builder, 12, 4)...)
 	for range 2 {
@@ -59,7 +59,7 @@ func TestHistoryKeepsItsOrderAcrossTheUpgradeAndWithinSlots(t *testing.T) {
 		if expected := types.NewSegmentPosition(30, 1, 1); err != nil || last != expected {
 			t.Fatalf("FindLastInSlot returned position=%d and error=%v, expected %d", last, err, expected)
 		}
-		testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.Sync(), f.crash(func() {})))
+		testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.Sync(), f.crashAndRestore(func() {})))
 	}
 }
 
@@ -96,7 +96,7 @@ func TestReorgAndRestartRestoreEvictedReferences(t *testing.T) {
 	for round := range uint64(3) { // Evicts the common references, and then some of this branch.
 		extend(builder, 10_000*(round+1), blockSize, 0)
 	}
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 	extend(builder, 30_000, 10, types.ResultDuplicate)
 	for range 3 {
 		extend(other, 1, blockSize, types.ResultDuplicate)
@@ -107,7 +107,7 @@ func TestReorgAndRestartRestoreEvictedReferences(t *testing.T) {
 	extend(builder, 1, 10, 0)
 	extend(builder, 20_000+blockSize-10, 10, types.ResultDuplicate)
 	f.checkHead(builder.Block)
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 	f.checkHead(builder.Block)
 }
 
@@ -115,10 +115,10 @@ func TestCommitForASignerSurvivesACrash(t *testing.T) {
 	builder := testchain.New(t, 50, 8, 100, testchain.UseVersion3)
 	f := newFixture(t, builder)
 	for range 4 {
-		f.extend(builder, 1, false)
+		f.extendChain(builder, 1, false)
 		testchain.Check(t, f.store.Sync())
 	}
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 	f.checkHead(builder.Block)
 }
 
@@ -133,7 +133,7 @@ func BenchmarkImportReferences(b *testing.B) {
 		for sender := range uint64(senderCount) {
 			transfers = append(transfers, signReferences(builder, sender, f.random.Uint64(), transfersPerSender)...)
 		}
-		data := ssz.Encode(builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers))
+		data := ssz.Encode(builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, transfers))
 		b.StartTimer()
 		block, err := types.Decode[types.SignedBlock](data)
 		testchain.Check(b, err)

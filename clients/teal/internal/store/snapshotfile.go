@@ -66,8 +66,8 @@ func (f *snapshotFile) measureChunks() (size int) {
 	return size
 }
 
-// write creates the file and calls publish, unless snapshot becomes obsolete first. It does not fsync.
-func (f *snapshotFile) write(snapshot *chain.Snapshot, publish func()) error {
+// writeSnapshot creates the file and calls publish, unless snapshot becomes obsolete first. It does not fsync.
+func (f *snapshotFile) writeSnapshot(snapshot *chain.Snapshot, publish func()) error {
 	access := func(use func() error) (err error) {
 		if snapshot.Access == nil {
 			return use()

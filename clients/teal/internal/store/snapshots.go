@@ -109,7 +109,7 @@ func (s *snapshots) findDeltaBase(snapshot *chain.Snapshot, stateBytes int) *sna
 func (s *snapshots) PutCheckpointState(snapshot *chain.Snapshot) error {
 	file := newSnapshotFile(snapshot, filepath.Join(s.directory, fmt.Sprintf("checkpoint-%d", snapshot.Header.Position)))
 	file.previous = s.findDeltaBase(snapshot, file.Manifest.GetDataSize())
-	return file.write(snapshot, func() {
+	return file.writeSnapshot(snapshot, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.addCheckpoint(file)
@@ -153,7 +153,7 @@ func (s *Store) PutHeadState(snapshot *chain.Snapshot) error {
 		return err
 	}
 	file := newSnapshotFile(snapshot, filepath.Join(s.snapshots.directory, fmt.Sprintf("%s%x", headPrefix, snapshot.Header.StateRoot)))
-	return file.write(snapshot, func() { s.setHeads(append([]*snapshotFile{file}, kept...)) })
+	return file.writeSnapshot(snapshot, func() { s.setHeads(append([]*snapshotFile{file}, kept...)) })
 }
 
 // deleteHeadsUpTo deletes the unfinalized states that finalized has reached.

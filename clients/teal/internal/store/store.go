@@ -77,13 +77,13 @@ func Open(directory string) (*Store, error) {
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, fmt.Errorf("lock datadir=%s (NODE-STORE-1): %w", directory, cmp.Or(err, errors.New("another process holds the lock")))
 	}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open datadir=%s: %w", directory, err), s.release())
+	if err := s.loadContents(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open datadir=%s: %w", directory, err), s.releaseFiles())
 	}
 	return s, nil
 }
 
-func (s *Store) load() (err error) {
+func (s *Store) loadContents() (err error) {
 	if err := claimDirectory(s.directory); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (s *Store) lockForRead() (unlock func()) {
 	if !s.isolatesReads {
 		return s.mutex.Unlock
 	}
-	commitErr := s.commit()
+	commitErr := s.commitTransaction()
 	return func() {
 		s.database.failure = commitErr
 		s.mutex.Unlock()
@@ -155,7 +155,7 @@ func getSetting[T any](s *Store, name string) (*T, error) {
 }
 
 func (s *Store) putSetting(name string, pointer any) error {
-	return s.database.execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", name, durable.Seal(pointer))
+	return s.database.executeStatement("INSERT OR REPLACE INTO settings VALUES (?, ?)", name, durable.Seal(pointer))
 }
 
 // GetSetting returns a stored value, or chain.ErrNotFound.
@@ -206,11 +206,11 @@ func (s *Store) GetHighestCertificate() (*types.Certificate, error) {
 func (s *Store) Sync() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.commit()
+	return s.commitTransaction()
 }
 
-// commit makes the open transaction durable. After a failure no read succeeds, since it could see that transaction.
-func (s *Store) commit() error {
+// commitTransaction makes the open transaction durable. After a failure no read succeeds, since it could see that transaction.
+func (s *Store) commitTransaction() error {
 	if s.database.inTransaction && s.database.failure == nil {
 		s.database.failure = s.commitAndCount()
 	}
@@ -221,16 +221,16 @@ func (s *Store) commit() error {
 func (s *Store) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return errors.Join(s.commit(), s.release())
+	return errors.Join(s.commitTransaction(), s.releaseFiles())
 }
 
-// release closes the files without committing, as a crash does.
-func (s *Store) release() (err error) {
+// releaseFiles closes the files without committing, as a crash does.
+func (s *Store) releaseFiles() (err error) {
 	if s.files != nil {
 		err = s.files.Close()
 	}
 	if s.database != nil {
-		err = errors.Join(err, s.database.close())
+		err = errors.Join(err, s.database.closeConnection())
 	}
 	return errors.Join(err, s.lock.Unlock())
 }

@@ -49,7 +49,7 @@ func newFixture(t testing.TB, builder *testchain.Builder) *fixture {
 	return f
 }
 
-func (f *fixture) extend(builder *testchain.Builder, count int, isCertified bool) (blocks []*types.SignedBlock) {
+func (f *fixture) extendChain(builder *testchain.Builder, count int, isCertified bool) (blocks []*types.SignedBlock) {
 	for range count {
 		blocks = append(blocks, builder.ExtendRandomly(f.random, 1+f.random.Uint64N(5)/4, 5, isCertified))
 		testchain.Check(f.t, f.Import(blocks[len(blocks)-1], nowMs))
@@ -60,8 +60,8 @@ func (f *fixture) extend(builder *testchain.Builder, count int, isCertified bool
 // runAction stands in for a lock.
 func runAction(action func()) { action() }
 
-// crash drops what is not committed, lets damage change the files, and restores the chain.
-func (f *fixture) crash(damage func()) (err error) {
+// crashAndRestore drops what is not committed, lets damage change the files, and restores the chain.
+func (f *fixture) crashAndRestore(damage func()) (err error) {
 	testchain.Check(f.t, f.store.Crash())
 	damage()
 	reopened, err := store.Open(f.directory)
@@ -108,7 +108,7 @@ func (f *fixture) checkIndexed(blocks []*types.SignedBlock, isExpected bool) {
 	}
 }
 
-func (f *fixture) truncate(pattern string, removedBytes int64) {
+func (f *fixture) truncateFiles(pattern string, removedBytes int64) {
 	paths, _ := filepath.Glob(filepath.Join(f.directory, pattern))
 	if len(paths) == 0 {
 		f.t.Fatalf("no file matches %s", pattern)
@@ -123,16 +123,16 @@ func TestBlocksThatArriveDuringAFlushOfTheIndexStayIndexed(t *testing.T) {
 	for _, isOvertaken := range []bool{false, true} {
 		builder := testchain.New(t, 50, 4, 100)
 		f := newFixture(t, builder)
-		blocks := f.extend(builder, 5, true)
+		blocks := f.extendChain(builder, 5, true)
 		testchain.Check(t, f.store.FlushIndexWithHook(func() {
 			if isOvertaken {
 				testchain.Check(t, f.store.FlushIndexWithHook(func() {}))
 			}
-			blocks = append(blocks, f.extend(builder, 2, true)...)
+			blocks = append(blocks, f.extendChain(builder, 2, true)...)
 			f.checkIndexed(blocks, true)
 		}))
 		f.checkIndexed(blocks, true)
-		testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+		testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 		f.checkIndexed(blocks, true)
 	}
 }
@@ -140,16 +140,16 @@ func TestBlocksThatArriveDuringAFlushOfTheIndexStayIndexed(t *testing.T) {
 func TestDeepReorgAndRestartInAStall(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	common := f.extend(builder, 20, true)
+	common := f.extendChain(builder, 20, true)
 	other := builder.Fork()
-	f.extend(builder, 150, false)
-	winning := f.extend(other, 151, false)
+	f.extendChain(builder, 150, false)
+	winning := f.extendChain(other, 151, false)
 	f.checkHead(other.Block)
 	testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.Sync()))
 	f.checkIndexed(slices.Concat(common, winning), true)
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 	f.checkHead(other.Block)
-	winning = append(winning, f.extend(other, 6, true)...)
+	winning = append(winning, f.extendChain(other, 6, true)...)
 	if height := f.GetFinalized().Header.Height; height < 171 {
 		t.Fatalf("finalized height=%d, expected the whole backlog of 171 blocks", height)
 	}
@@ -164,10 +164,10 @@ func TestFinalitySurvivesACrashThatLosesTheNewestSnapshot(t *testing.T) {
 	for _, slotsPerCheckpoint := range []uint64{1, 8} {
 		builder := testchain.New(t, 50, slotsPerCheckpoint, 100)
 		f := newFixture(t, builder)
-		blocks := f.extend(builder, 30, true)
+		blocks := f.extendChain(builder, 30, true)
 		before := f.GetView()
 		testchain.Check(t, f.WriteDeferredCheckpoint(runAction))
-		testchain.Check(t, f.crash(func() { f.truncate(fmt.Sprint("states/checkpoint-", before.Checkpoint.Position), 100) }))
+		testchain.Check(t, f.crashAndRestore(func() { f.truncateFiles(fmt.Sprint("states/checkpoint-", before.Checkpoint.Position), 100) }))
 		if after := f.GetView(); after.GetFinalized().Root != before.GetFinalized().Root || after.Checkpoint != before.Checkpoint {
 			t.Fatalf("finalized slot=%d, expected %d with the same checkpoint", after.GetFinalized().Header.Position, before.GetFinalized().Header.Position)
 		}
@@ -182,16 +182,16 @@ func TestDeferredCheckpointStateSurvivesAReorgAndACrash(t *testing.T) {
 	for _, hasCrash := range []bool{false, true} {
 		builder := testchain.New(t, 50, 4, 100)
 		f := newFixture(t, builder)
-		f.extend(builder, 30, true)
+		f.extendChain(builder, 30, true)
 		other := builder.Fork()
-		f.extend(builder, 6, false)
-		f.extend(other, 7, false)
+		f.extendChain(builder, 6, false)
+		f.extendChain(other, 7, false)
 		expectedRoot := f.GetView().Checkpoint.StateRoot
 		if _, err := f.store.GetChunk(expectedRoot, 0); !errors.Is(err, store.ErrDeferred) || f.store.GetManifest(expectedRoot) == nil {
 			t.Fatalf("GetChunk error=%v, expected %v and a manifest", err, store.ErrDeferred)
 		}
 		if hasCrash {
-			testchain.Check(t, f.crash(func() {}))
+			testchain.Check(t, f.crashAndRestore(func() {}))
 		} else {
 			testchain.Check(t, f.WriteDeferredCheckpoint(runAction))
 		}
@@ -207,9 +207,9 @@ func TestDeferredCheckpointStateSurvivesAReorgAndACrash(t *testing.T) {
 func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	blocks := f.extend(builder, 5, false)
+	blocks := f.extendChain(builder, 5, false)
 	testchain.Check(t, f.store.Sync())
-	testchain.Check(t, f.crash(func() { f.truncate("blocks/*.log", 100) }))
+	testchain.Check(t, f.crashAndRestore(func() { f.truncateFiles("blocks/*.log", 100) }))
 	f.checkHead(blocks[3])
 	if count := f.store.CountDamagedBlocks(); count != 1 {
 		t.Errorf("damaged block_count=%d, expected 1", count)
@@ -219,15 +219,15 @@ func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
 	wrong.Header.StateRoot[0]++
 	builder.SignHeader(wrong)
 	f.ComputeRoot = func(*state.State) types.Root { return wrong.Header.StateRoot }
-	testchain.Check(t, errors.Join(f.Import(wrong, nowMs), f.store.Sync(), f.crash(func() {})))
+	testchain.Check(t, errors.Join(f.Import(wrong, nowMs), f.store.Sync(), f.crashAndRestore(func() {})))
 	f.checkHead(blocks[3])
 }
 
 func TestIndexBufferIsRebuiltAfterADamagedBlockWasReplaced(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	blocks := f.extend(builder, 5, false)
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {
+	blocks := f.extendChain(builder, 5, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {
 		path := filepath.Join(f.directory, "blocks", "00000000.log")
 		data, err := os.ReadFile(path)
 		testchain.Check(t, err)
@@ -238,8 +238,8 @@ func TestIndexBufferIsRebuiltAfterADamagedBlockWasReplaced(t *testing.T) {
 	for _, block := range blocks[2:] {
 		testchain.Check(t, f.Import(block, nowMs))
 	}
-	blocks = append(blocks, f.extend(builder, 10, true)...)
-	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+	blocks = append(blocks, f.extendChain(builder, 10, true)...)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crashAndRestore(func() {})))
 	f.checkHead(builder.Block)
 	f.checkIndexed(blocks, true)
 }
@@ -247,8 +247,8 @@ func TestIndexBufferIsRebuiltAfterADamagedBlockWasReplaced(t *testing.T) {
 func TestRestoreFailsWithoutAUsableState(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	f.extend(builder, 20, true)
-	if err := f.crash(func() { f.truncate("states/*", 1) }); err == nil {
+	f.extendChain(builder, 20, true)
+	if err := f.crashAndRestore(func() { f.truncateFiles("states/*", 1) }); err == nil {
 		t.Fatal("Restore succeeded, expected an error")
 	}
 }
@@ -256,7 +256,7 @@ func TestRestoreFailsWithoutAUsableState(t *testing.T) {
 func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	builder := testchain.New(t, 50, 1, 100)
 	server, joiner := newFixture(t, builder), newFixture(t, builder)
-	blocks := server.extend(builder, 40, true)
+	blocks := server.extendChain(builder, 40, true)
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	header := anchor.GetAnchorHeader()
@@ -266,7 +266,7 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	if isAdopted, err := joiner.AdoptAnchor(anchor, blocks[header.Height-1], anchorState, false); !isAdopted || err != nil {
 		t.Fatalf("isAdopted=%t, error=%v, expected a checkpoint sync", isAdopted, err)
 	}
-	testchain.Check(t, joiner.crash(func() {}))
+	testchain.Check(t, joiner.crashAndRestore(func() {}))
 	for _, block := range blocks[header.Height:] {
 		testchain.Check(t, joiner.Import(block, nowMs))
 	}
@@ -279,13 +279,13 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	for index, block := range slices.Backward(older) {
 		testchain.Check(t, joiner.store.PutAncestor(blocks[index+1].Header.ComputeRoot(), block))
 	}
-	testchain.Check(t, joiner.crash(func() {})) // What a read can see of the backfill is durable.
+	testchain.Check(t, joiner.crashAndRestore(func() {})) // What a read can see of the backfill is durable.
 	joiner.checkIndexed(blocks, true)
 	if slot := joiner.store.GetEarliestSlot(); slot != 0 {
 		t.Fatalf("earliest slot=%d after the backfill, expected 0", slot)
 	}
 
-	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Position), server.crash(func() {})))
+	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Position), server.crashAndRestore(func() {})))
 	server.checkIndexed(blocks[:10], false)
 	server.checkIndexed(blocks[10:server.GetHead().Header.Height], true)
 	if _, err := server.getReader().GetHeaders(types.NewPlainPosition(1), types.GetMaxPosition(), 64); !errors.Is(err, history.ErrUnavailable) ||
@@ -313,7 +313,7 @@ func TestCrashBeforeFinalityCommitsKeepsTheOldCheckpoint(t *testing.T) {
 	if err := f.Import(builder.ExtendRandomly(f.random, 1, 5, true), nowMs); !errors.Is(err, errCrash) || before.GetFinalized().Header.GetSlot() != 12 {
 		t.Fatalf("error=%v with finalized slot=%d, expected the crash and 12", err, before.GetFinalized().Header.Position)
 	}
-	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.crashAndRestore(func() {}))
 	if after := f.GetView(); after.FinalizedEpoch != 1 || after.Checkpoint.GetSlot() != 8 {
 		t.Fatalf("epoch=%d has its checkpoint at slot=%d, expected 1 and 8 (FC-FINAL-4)", after.FinalizedEpoch, after.Checkpoint.Position)
 	}
@@ -322,14 +322,14 @@ func TestCrashBeforeFinalityCommitsKeepsTheOldCheckpoint(t *testing.T) {
 func TestCrashDuringCheckpointSyncStillAdoptsItsRecord(t *testing.T) {
 	builder := testchain.New(t, 50, 8, 100)
 	server, joiner := newFixture(t, builder), newFixture(t, builder)
-	blocks := server.extend(builder, 12, true)
+	blocks := server.extendChain(builder, 12, true)
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	joiner.Store = failingStore{joiner.store}
 	if _, err := joiner.AdoptAnchor(anchor, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
-	testchain.Check(t, joiner.crash(func() {}))
+	testchain.Check(t, joiner.crashAndRestore(func() {}))
 	if joiner.GetView().Record == nil || joiner.GetView().IsProofWaiting {
 		t.Fatal("the record still waits, expected it to be adopted (SYNC-JUMP-3)")
 	}
@@ -338,11 +338,11 @@ func TestCrashDuringCheckpointSyncStillAdoptsItsRecord(t *testing.T) {
 func TestReadErrorAtStartDeletesNothing(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
-	f.extend(builder, 3, false)
+	f.extendChain(builder, 3, false)
 	testchain.Check(t, f.store.Sync())
 	path, moved := filepath.Join(f.directory, "states", "checkpoint-0"), filepath.Join(f.directory, "moved")
 	// A symbolic link to itself gives an error other than "does not exist", also for root.
-	if err := f.crash(func() { testchain.Check(t, errors.Join(os.Rename(path, moved), os.Symlink(path, path))) }); err == nil {
+	if err := f.crashAndRestore(func() { testchain.Check(t, errors.Join(os.Rename(path, moved), os.Symlink(path, path))) }); err == nil {
 		t.Fatal("Open succeeded, expected the read error")
 	}
 	if _, err := os.Lstat(path); err != nil {

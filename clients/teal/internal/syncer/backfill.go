@@ -21,7 +21,7 @@ func (s *Syncer) runBackfill(ctx context.Context) {
 		// The records come first, because they decide how far the blocks are needed.
 		hasAdvanced := records.countNextEpoch(ctx) || s.backfillOnce(ctx) || records.advanceCursor(ctx)
 		if !hasAdvanced {
-			s.sleep(ctx, s.slotDuration, nil)
+			s.waitForTimeout(ctx, s.slotDuration, nil)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (s *Syncer) cacheSignatures(blocks []*types.SignedBlock) {
 		roots[index] = block.Header.ComputeRoot()
 	}
 	isNew, needsCertificates := make([]bool, len(blocks)), make([]bool, len(blocks))
-	view := inspect(s, func(tree *chain.Chain) *chain.View {
+	view := inspectChain(s, func(tree *chain.Chain) *chain.View {
 		for index, root := range roots {
 			isNew[index] = !tree.IsProcessed(root) && blocks[index].Header.Position.IsAfter(tree.GetFinalized().Header.Position)
 			needsCertificates[index] = tree.NeedsBodySignatures(root)

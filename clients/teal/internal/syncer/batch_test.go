@@ -22,7 +22,7 @@ type pairingPeers struct {
 	delay  time.Duration
 }
 
-func (*pairingPeers) Penalize(types.EdKey, int, error) {}
+func (*pairingPeers) PenalizePeer(types.EdKey, int, error) {}
 
 func (p *pairingPeers) Request(_ context.Context, _ types.EdKey, _ uint8, _ any, receive func([]byte) error) error {
 	blocks := p.blocks
@@ -52,7 +52,7 @@ func TestBatchIsImportedUpToItsFirstInvalidSignature(t *testing.T) {
 		builder, peers := testchain.New(t, 4, 1, 8), new(pairingPeers)
 		node := &importingNode{passRecorder: passRecorder{tree: newGenesisChain(t, builder.Fork())}}
 		for range validCount + 3 {
-			peers.blocks = append(peers.blocks, builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, nil))
+			peers.blocks = append(peers.blocks, builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, nil))
 		}
 		peers.blocks[validCount].Signature = peers.blocks[0].Signature
 		err := fetchAllBlocks(t, node, peers, builder)

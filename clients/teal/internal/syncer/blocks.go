@@ -39,7 +39,7 @@ type chainFetch struct {
 
 // fetchBlocks fetches the peer's head (SYNC-FETCH-2), and then the block of its certificate (SYNC-FETCH-4).
 func (f *fetch) fetchBlocks() error {
-	end := inspect(f.Syncer, func(tree *chain.Chain) types.Position {
+	end := inspectChain(f.Syncer, func(tree *chain.Chain) types.Position {
 		head := types.GetEarlier(f.status.Head.Position, types.GetLastPosition(uint64(max(tree.Verifier.GetSlotAt(f.node.GetTimeMs()), 0))+1))
 		if waiting := tree.GetWaitingRecord(); waiting != nil {
 			return types.GetLater(head, waiting.GetSource().Position)
@@ -58,7 +58,7 @@ func (f *fetch) fetchBlocks() error {
 	lacksBlock := func(tree *chain.Chain) bool {
 		return !tree.IsProcessed(certificate.Data.BlockRoot) && certificate.Data.Position.IsAfter(tree.GetFinalized().Header.Position)
 	}
-	if err := f.fetchChain(wire.RequestCertifiedBlocksAfter, certificate.Data.Position, func() bool { return inspect(f.Syncer, lacksBlock) }); err != nil {
+	if err := f.fetchChain(wire.RequestCertifiedBlocksAfter, certificate.Data.Position, func() bool { return inspectChain(f.Syncer, lacksBlock) }); err != nil {
 		return err
 	}
 	return f.node.AddPeerCertificate(certificate)
@@ -100,7 +100,7 @@ func (f *fetch) fetchChain(kind uint8, end types.Position, isNeeded func() bool)
 // buildLocator starts with the last block that any fetch imported, if that is on a side branch, and with the last
 // block of this peer's previous fetch, if that ended early. A fetch that replaces a slow one then continues it.
 func (f *fetch) buildLocator() []types.Root {
-	return inspect(f.Syncer, func(tree *chain.Chain) []types.Root {
+	return inspectChain(f.Syncer, func(tree *chain.Chain) []types.Root {
 		view := tree.GetView()
 		locator := view.BuildLocator(f.status.EarliestSlot, tree.GetEntry(*cmp.Or(f.anchorRoot.Load(), new(types.Root))))
 		root := f.lastImportedRoot.Load()
@@ -121,7 +121,7 @@ func (f *chainFetch) requestBlocks(kind uint8, isNeeded func() bool) error {
 	defer cancel()
 	f.fetches.Go(func() {
 		for ctx.Err() == nil {
-			f.sleep(ctx, f.getSlowTimeout(), nil)
+			f.waitForTimeout(ctx, f.getSlowTimeout(), nil)
 			if ctx.Err() == nil && f.isReady() && !isNeeded() && !f.hasFailedBlock.Load() {
 				cancel()
 			}
@@ -182,12 +182,12 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 	root := block.Header.ComputeRoot()
 	hasFailed := func(tree *chain.Chain) bool { return tree.GetFailure(root) != nil }
-	if inspect(f.Syncer, hasFailed) {
+	if inspectChain(f.Syncer, hasFailed) {
 		f.isFrameRedundant = true
 		f.noteFailedBlock()
 		return nil
 	}
-	isSurplus := inspect(f.Syncer, func(tree *chain.Chain) bool {
+	isSurplus := inspectChain(f.Syncer, func(tree *chain.Chain) bool {
 		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Position) >= maxBlocksPerPosition &&
 			!f.hasCertifiedTarget(tree)
 	})
@@ -208,7 +208,7 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 		}
 		startSlot := f.start.GetSlot()
 		f.setProgress("blocks", max(block.Header.GetSlot(), startSlot)-startSlot, max(f.end.GetSlot(), startSlot)-startSlot)
-	case inspect(f.Syncer, hasFailed):
+	case inspectChain(f.Syncer, hasFailed):
 		f.descendantCount++
 		f.noteFailedBlock()
 	case code == types.CodeUnsupportedVersion:

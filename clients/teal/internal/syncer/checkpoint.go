@@ -26,7 +26,7 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 			continue
 		}
 		s.anchorRoot.Store(new(anchor.GetAnchorHeader().ComputeRoot()))
-		if !inspect(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
+		if !inspectChain(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
 		}
 		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().GetSlot(), "chunks", anchor.Manifest.GetChunkCount())
@@ -49,7 +49,7 @@ func (s *Syncer) syncPastUpgrade(ctx context.Context, isReplayImpossible bool) {
 	if state, _ := s.node.GetSyncState(); state != StateUpgradeRequired || s.measureSince(s.anchorAskedAt) < intervalSlots*s.slotDuration {
 		return
 	}
-	if inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, isReplayImpossible) }) {
+	if inspectChain(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, isReplayImpossible) }) {
 		s.syncFromCheckpoint(ctx, isReplayImpossible)
 		s.anchorAskedAt = s.clock.Now()
 	}

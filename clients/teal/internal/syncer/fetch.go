@@ -144,7 +144,7 @@ func requestOne[T any](f *fetch, kind uint8, request any) (value *T, err error) 
 
 // fetchSetHistory returns the node's verified handoffs, extended by the peer's up to setNumber. It stores nothing.
 func (f *fetch) fetchSetHistory(setNumber uint64) (*proof.SetHistory, error) {
-	sets := inspect(f.Syncer, (*chain.Chain).GetSetHistory)
+	sets := inspectChain(f.Syncer, (*chain.Chain).GetSetHistory)
 	for first := sets.GetLatestNumber(); first < setNumber; first = sets.GetLatestNumber() {
 		f.setProgress("handoffs", first, setNumber)
 		handoffs, err := requestOne[types.Handoffs](f, wire.RequestHandoffs, &wire.HandoffsRequest{FirstSetNumber: first})

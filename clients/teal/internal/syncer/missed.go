@@ -44,7 +44,7 @@ func (s *Syncer) fetchMissedBlock(ctx context.Context) (delay time.Duration) {
 	}
 	defer s.missed.Store(nil)
 	isMissing := func() bool {
-		return s.node.GetSyncDelay(missed.root) == 0 && inspect(s, func(tree *chain.Chain) bool {
+		return s.node.GetSyncDelay(missed.root) == 0 && inspectChain(s, func(tree *chain.Chain) bool {
 			return !tree.IsProcessed(missed.root) && missed.maxPosition.IsAfter(tree.GetHead().Header.Position)
 		})
 	}

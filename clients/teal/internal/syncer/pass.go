@@ -22,7 +22,7 @@ type attempt struct {
 	undeliveredAt time.Time
 }
 
-func (s *Syncer) getAttempt(key types.EdKey) *attempt {
+func (s *Syncer) ensureAttempt(key types.EdKey) *attempt {
 	if s.attempts[key] == nil {
 		s.attempts[key] = new(attempt)
 	}
@@ -46,7 +46,7 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 		// Only a status of this period counts: after a pause, the older ones say nothing.
 		if !slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool { return status.ReceivedAt.After(syncingSince) }) && s.node.ArePeersConfigured() {
 			s.setProgress("connecting", 0, 1)
-			s.sleep(ctx, s.slotDuration, s.wake)
+			s.waitForTimeout(ctx, s.slotDuration, s.wake)
 			return
 		}
 		s.firstStatusAt = start
@@ -71,7 +71,7 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 		if state != StateSyncing || hasAdvanced || !wasBacked && s.node.IsBacked() || slices.ContainsFunc(s.listUsable(), hasNews) {
 			return
 		}
-		s.sleep(ctx, deadline.Sub(s.clock.Now()), s.wake)
+		s.waitForTimeout(ctx, deadline.Sub(s.clock.Now()), s.wake)
 	}
 }
 
@@ -92,8 +92,8 @@ func (s *Syncer) newNewsPredicate(known []wire.PeerStatus, passStatuses map[type
 	config, endedAt := &s.verifier.Config, s.clock.Now()
 	view, hasCompleted, hasVouched := ViewPeers(config, s.node.GetView(), s.peers, passStatuses, s.node.GetTimeMs()), map[uint64]bool{}, map[uint64]bool{}
 	for _, peer := range view.Peers {
-		hasCompleted[peer.Member] = hasCompleted[peer.Member] || view.Completes(&peer)
-		hasVouched[peer.Member] = hasVouched[peer.Member] || view.Vouches(&peer)
+		hasCompleted[peer.Member] = hasCompleted[peer.Member] || view.HasCompletedPass(&peer)
+		hasVouched[peer.Member] = hasVouched[peer.Member] || view.IsVouching(&peer)
 	}
 	return func(status wire.PeerStatus) bool {
 		mayVouch := status.IsEstablished && !status.IsUnbacked && status.ReceivedAt.After(endedAt) && status.IsFresh(config, s.node.GetTimeMs())
@@ -123,7 +123,7 @@ func (s *Syncer) fetchFromPeers(ctx context.Context, statuses []wire.PeerStatus)
 			continue
 		}
 		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
-		if !hasTriedCheckpointSync && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, false) }) {
+		if !hasTriedCheckpointSync && inspectChain(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, false) }) {
 			hasTriedCheckpointSync = true
 			s.syncFromCheckpoint(ctx, false)
 			if s.importCount.Load() > countBefore {
@@ -139,7 +139,7 @@ func (s *Syncer) fetchFromPeers(ctx context.Context, statuses []wire.PeerStatus)
 			s.checkDelivery(status, need)
 		}
 	}
-	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, true) }) {
+	if sawUnavailable && s.importCount.Load() == startCount && inspectChain(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, true) }) {
 		s.syncFromCheckpoint(ctx, true)
 	}
 	return fetchErrors
@@ -181,7 +181,7 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 	if !needBefore.CallsForFetch() || s.lacksPin(status) || s.getNeed(status) != needBefore {
 		return
 	}
-	last := s.getAttempt(status.Key)
+	last := s.ensureAttempt(status.Key)
 	if s.measureSince(last.undeliveredAt) < exclusionSlots*s.slotDuration {
 		s.handleFailure(status, errNoDelivery)
 	}
@@ -198,7 +198,7 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 		if !s.isAhead(status) {
 			continue
 		}
-		last := s.getAttempt(status.Key)
+		last := s.ensureAttempt(status.Key)
 		if !status.ReceivedAt.After(last.statusAt) && status.Certificate == last.certificate {
 			continue
 		}
@@ -228,7 +228,7 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 // stay ready on a branch that the network has finalized past (SYNC-RETURN-1).
 func (s *Syncer) fetchNewRecords(ctx context.Context) {
 	for _, status := range s.listUsable() {
-		if last := s.getAttempt(status.Key); status.FinalizedHorizon.IsAfter(s.node.GetView().FinalizedHorizon) &&
+		if last := s.ensureAttempt(status.Key); status.FinalizedHorizon.IsAfter(s.node.GetView().FinalizedHorizon) &&
 			status.ReceivedAt.After(last.recordStatusAt) {
 			last.recordStatusAt = status.ReceivedAt
 			_ = s.runFetch(ctx, &status, (*fetch).fetchRecord)

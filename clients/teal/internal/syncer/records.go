@@ -165,7 +165,7 @@ func (f *fetch) fetchRecordAt(position types.Position) error {
 	if err != nil {
 		return err
 	}
-	sets := inspect(f.Syncer, (*chain.Chain).GetSetHistory)
+	sets := inspectChain(f.Syncer, (*chain.Chain).GetSetHistory)
 	if err := sets.VerifyRecord(record); err != nil {
 		return err
 	}

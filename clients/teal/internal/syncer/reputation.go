@@ -177,6 +177,6 @@ func (s *Syncer) handleFailure(status *wire.PeerStatus, err error) {
 		s.logger.Debug("a request failed", "peer", fmt.Sprintf("%#x", status.Key), "error", err)
 	}
 	if isInvalid {
-		s.peers.Penalize(status.Key, wire.PenaltyInvalid, err)
+		s.peers.PenalizePeer(status.Key, wire.PenaltyInvalid, err)
 	}
 }

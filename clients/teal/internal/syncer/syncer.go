@@ -33,7 +33,7 @@ type Peers interface {
 	ListStatuses() []wire.PeerStatus
 	ListSilentStatuses() []wire.PeerStatus
 	Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error
-	Penalize(key types.EdKey, amount int, cause error)
+	PenalizePeer(key types.EdKey, amount int, cause error)
 }
 
 // Node is the node that a Syncer fills. It ends the process on a fatal error, so its methods return
@@ -158,7 +158,7 @@ func (s *Syncer) setProgress(phase string, done, total uint64) {
 	s.progress = Progress{phase, 100 * done / total, uint64(s.measureSince(s.phaseStart).Seconds() * float64(total-done) / float64(max(done, 1)))}
 }
 
-func (s *Syncer) sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
+func (s *Syncer) waitForTimeout(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
 	select {
 	case <-ctx.Done():
 	case <-wake:
@@ -178,16 +178,16 @@ func (s *Syncer) Run(ctx context.Context) {
 			s.runPassAndWait(ctx, since)
 		} else if delay := s.followPeers(ctx); delay > 0 {
 			// Statuses that arrive meanwhile are due later than the one that set the delay.
-			s.sleep(ctx, delay, nil)
+			s.waitForTimeout(ctx, delay, nil)
 		} else {
-			s.sleep(ctx, s.slotDuration, s.wake)
+			s.waitForTimeout(ctx, s.slotDuration, s.wake)
 		}
 	}
 	group.Wait()
 	s.fetches.Wait()
 }
 
-func inspect[T any](s *Syncer, read func(*chain.Chain) T) (result T) {
+func inspectChain[T any](s *Syncer, read func(*chain.Chain) T) (result T) {
 	_ = s.node.UpdateChain(func(tree *chain.Chain) error {
 		result = read(tree)
 		return nil

@@ -84,8 +84,9 @@ func TestOnlyAFreshStatusOfAnEstablishedBackedPeerVouches(t *testing.T) {
 	}
 	view := ViewPeers(&builder.Verifier.Config, tree.GetView(), fixedStatusPeers{statuses: statuses}, passStatuses, 0)
 	for index := range statuses {
-		if peer := &view.Peers[index]; !view.Completes(peer) || view.Vouches(peer) != (index == 0) {
-			t.Errorf("peer=%d: completes=%t and vouches=%t, expected all to complete and only peer 0 to vouch", index, view.Completes(peer), view.Vouches(peer))
+		if peer := &view.Peers[index]; !view.HasCompletedPass(peer) || view.IsVouching(peer) != (index == 0) {
+			t.Errorf("peer=%d: completes=%t and vouches=%t, expected all to complete and only peer 0 to vouch",
+				index, view.HasCompletedPass(peer), view.IsVouching(peer))
 		}
 	}
 }
@@ -125,5 +126,5 @@ func TestCurrentPeerWithAFutureHeadIsAhead(t *testing.T) {
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) {
-	(&Syncer{clock: SystemClock{}}).sleep(ctx, duration, nil)
+	(&Syncer{clock: SystemClock{}}).waitForTimeout(ctx, duration, nil)
 }

@@ -156,8 +156,8 @@ func (b *Builder) SignVote(groupID uint64, commit bool) *types.SignedVote {
 	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: types.BLSSignature(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Compress())}
 }
 
-// Certify returns the commit votes of the whole committee for the latest block.
-func (b *Builder) Certify() []types.Certificate { return b.sumVotes(true, false) }
+// CertifyBlock returns the commit votes of the whole committee for the latest block.
+func (b *Builder) CertifyBlock() []types.Certificate { return b.sumVotes(true, false) }
 
 // CertifyWithoutCommit is Certify with votes that prove no finality.
 func (b *Builder) CertifyWithoutCommit() []types.Certificate { return b.sumVotes(false, false) }
@@ -259,7 +259,7 @@ func (b *Builder) Extend(gap uint64, candidates state.Candidates, transfers type
 
 // ExtendSlot appends the next segment of the latest one's slot and view.
 func (b *Builder) ExtendSlot(transfers types.Transfers) *types.SignedBlock {
-	return b.ExtendAt(b.Block.Header.Position.GetSuccessor(), state.Candidates{Certificates: b.Certify()}, transfers)
+	return b.ExtendAt(b.Block.Header.Position.GetSuccessor(), state.Candidates{Certificates: b.CertifyBlock()}, transfers)
 }
 
 // ExtendAt is Extend for any position.
@@ -282,7 +282,7 @@ func (b *Builder) ExtendAt(position types.Position, candidates state.Candidates,
 func (b *Builder) ExtendRandomly(random *rand.Rand, gap uint64, transferCount int, isCertified bool) *types.SignedBlock {
 	var candidates state.Candidates
 	if isCertified {
-		candidates.Certificates = b.Certify()
+		candidates.Certificates = b.CertifyBlock()
 	}
 	return b.Extend(gap, candidates, b.SignSequence(random, b.DrawSenders(random, transferCount)...))
 }
