@@ -96,3 +96,24 @@ The network had two stable states. A segment above 4,096 transfers was not pushe
 **The stall on four cores** is short of CPU time. In the 40 s after healing, the cores were full: a fifth went to the scenario's runner, a quarter to importing the other branch, and a tenth to predecessors of resubmitted transfers (HOLD-5). Each of six nodes needed 6 s for that branch, half for signatures and half for state roots, and got less than a third of a core. Finality resumed after 39 slots, and after 17 with a partition of 110 slots and no joiners.
 
 **Its memory is not solved.** The ratio was 1.48, and 1.40 in the shorter run. A heap profile at the heal has 12 MB in the two overlays, most of it the windows of references that version 3 added, and 4 MB in the side branch's trees and indices. The submission times of the finality metric took 40 B and a map entry for almost every transfer of a stall, and now take 16 B. Dropping the finalized overlay's references would save up to 5 MB, but a request for that state would then revert the whole stall under the lock, so that was not built.
+
+## Latency under faults
+
+Each of these has a unit test. Their effect on a network's latency was not measured.
+
+- **Orphaned transfers** (SEGMENT-FORWARD-1.3) needed no change. A reorg that shortens a queue starts a new plan, and a queue that it creates again has no sent nonces.
+- **A dial in a silent partition** waited for the kernel's next SYN, and after its timeout of 5 s for the redial delay as well. A further TCP attempt now starts every `2 * I`, and the first that connects gets the one TLS handshake. A timeout of `2 * I` would be simpler, but could never connect over a longer round trip. An open forwarding connection is also closed when its data is unacknowledged for a slot, since retransmission backs off for as long as the partition has lasted. That socket option has no test of its own.
+- **A node that has just become ready** could build before it had links. Its build now waits for links to two thirds of the stake, until 750 ms after it became ready, and meanwhile the signer can ask another client. An empty answer would lose the slot of a signer that has only this node.
+
+## What a join costs
+
+One profile of a node that joined six others, at 333 transfers/s with 6 s slots, and replayed 22 slots. The host was overloaded, which inflates the runtime's share. Of 1.34 s of CPU time until it was ready:
+
+| Work | ms |
+|---|---|
+| SHA-256: the genesis state, the chunks, the transfers and each segment's state root | 400 |
+| Import of the segments without that hashing | 230 |
+| Header signatures: hashing to the curve; the batch | 110; 90 |
+| The collector's sweeping and marking | 190 |
+
+No change was made. The largest that remains possible is one state root for many anchored segments (SYNC-JUMP-2.5), an estimated 10 to 15%. teal stores each block's changed chunk roots, from which it serves the finalized state's manifest, so it would need another source for those.
