@@ -3,10 +3,12 @@
 package promises
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -54,10 +56,16 @@ func (d *loopDisk) mount() {
 
 // unmount also detaches the loop device.
 func (d *loopDisk) unmount() {
-	if d.isMounted {
-		d.runTool("umount", d.mountPath)
-		d.isMounted = false
+	if !d.isMounted {
+		return
 	}
+	// The kernel may close a killed process's files after its exit has been reported.
+	err := unix.Unmount(d.mountPath, 0)
+	for deadline := time.Now().Add(stepTimeout); errors.Is(err, unix.EBUSY) && time.Now().Before(deadline); err = unix.Unmount(d.mountPath, 0) {
+		time.Sleep(requestInterval)
+	}
+	d.Must(err)
+	d.isMounted = false
 }
 
 func (d *loopDisk) remount() {

@@ -70,7 +70,8 @@ func TestPowerLoss(t *testing.T) {
 	stopLoad()
 	signatureCount := n.checkSignatures()
 	n.checkChain()
-	t.Logf("disk_shutdowns=%d lost_canaries=%d finalized_blocks=%d acknowledged_transfers=%d accepted_payments=%d signatures=%d", n.shutdownCount, n.lostCanaryCount,
+	t.Logf("disk_shutdowns=%d lost_canaries=%d finalized_blocks=%d acknowledged_transfers=%d accepted_payments=%d signatures=%d",
+		n.shutdownCount, n.lostCanaryCount,
 		len(n.history.finalizedBlocks), len(n.history.acknowledgedTransfers), len(n.history.acceptedPayments), signatureCount)
 	if min(n.lostCanaryCount, len(n.history.finalizedBlocks), len(n.history.acknowledgedTransfers), len(n.history.acceptedPayments), signatureCount) == 0 {
 		t.Error("one of those counts is 0, so its check tested nothing")
@@ -102,7 +103,9 @@ func startNetwork(t *testing.T) *network {
 }
 
 func (n *network) startGateway() {
-	n.killGateway = n.Start("gateway", fmt.Sprintf("puddlewick gateway --devnet devnet --member %d --outbox gateway/outbox.db --listen %s "+
+	withoutTimeout := *n.Shell
+	withoutTimeout.Ctx = n.Context()
+	n.killGateway = withoutTimeout.Start("gateway", fmt.Sprintf("puddlewick gateway --devnet devnet --member %d --outbox gateway/outbox.db --listen %s "+
 		"--caller-token-file caller.token", gatewayMember, n.gatewayAddress))
 }
 
