@@ -42,6 +42,8 @@ type View struct {
 	Sets     *proof.SetHistory
 	// ReorgCount rises whenever the head moves to a block that does not descend from it.
 	ReorgCount uint64
+	// OrphanedRoot is the head that the latest reorg left.
+	OrphanedRoot types.Root
 	// retentionLimit changes atomically with Earliest, so that a backfill never appears to have ended before it has (API-SYNC-1).
 	retentionLimit uint64
 }

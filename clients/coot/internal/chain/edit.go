@@ -31,6 +31,7 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 	current.dropPrunedHighest()
 	if !c.index.isCanonical(current.update.Old.Head) {
 		next.ReorgCount++
+		next.OrphanedRoot = current.update.Old.Head.Root
 		current.dropOrphanedStates()
 	}
 	current.maintainSnapshots()

@@ -179,14 +179,16 @@ var errRefused = errors.New("refused")
 
 // Dial connects to a node's direct port. ctx limits the dial and the handshake only.
 func (e *Endpoint) Dial(ctx context.Context, node *types.RouteNode) (*Conn, error) {
-	dialer := net.Dialer{Timeout: wire.HelloTimeout, Control: func(_, address string, _ syscall.RawConn) error {
+	dialer := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
 		resolved, err := netip.ParseAddrPort(address)
 		if err != nil || !e.identity.IsDialable(resolved.Addr()) || e.identity.IsBlocked(node.PublicKey) {
 			return fmt.Errorf("address=%s of key=%s may not be dialled", address, node.PublicKey)
 		}
 		return nil
 	}}
-	raw, err := dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
+	raw, err := connectRepeatedly(ctx, 2*e.identity.Chain.GetSegmentInterval(), func(ctx context.Context) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
+	})
 	if err != nil {
 		return nil, err
 	}

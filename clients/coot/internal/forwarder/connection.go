@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -18,6 +19,8 @@ const queueLength = 32
 type Dialer struct {
 	Endpoint *direct.Endpoint
 	Logger   *slog.Logger
+	// AcknowledgementTimeout fails a connection in a silent partition. TCP's backoff would outlast the partition by up to its length.
+	AcknowledgementTimeout time.Duration
 	// Signal is the forwarder's.
 	Signal limits.Signal
 	// HandlePart gets the answers to Forwarder.RequestParts.
@@ -69,6 +72,7 @@ func (d *Dialer) runConnection(current *connection, node *types.RouteNode) error
 		return err
 	}
 	context.AfterFunc(current.ctx, dialled.Close)
+	dialled.SetAcknowledgementTimeout(d.AcknowledgementTimeout)
 	go d.writeFrames(current, dialled)
 	for {
 		_, payload, err := dialled.Read(func(kind uint8) bool { return kind == direct.KindPart })

@@ -276,6 +276,7 @@ func (n *core) isSteadilyStreaming() bool {
 // runMaintenance runs once in each slot.
 func (n *core) runMaintenance() time.Duration {
 	n.validator.Expire()
+	n.expirePush()
 	n.pool.Maintain()
 	n.chain.RetryDivergence()
 	if n.IsReady() {

@@ -30,6 +30,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/rawsocket"
 	"puddlewick.example/puddlewick/clients/coot/internal/store"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -205,7 +206,10 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 	}
 	n.links = links.New(n.identity, endpoint, book, linkHandler{parts, n.peers}, n.linkSignal)
 	n.direct = direct.NewServer(endpoint, book, n)
-	n.dialer = &forwarder.Dialer{Endpoint: endpoint, Logger: n.logger, Signal: parts.forwardSignal, HandlePart: parts.signers.HandlePart}
+	n.dialer = &forwarder.Dialer{
+		Endpoint: endpoint, Logger: n.logger, Signal: parts.forwardSignal, HandlePart: parts.signers.HandlePart,
+		AcknowledgementTimeout: max(parts.network.GetDuration(timing.ForwardingAcknowledgementTimeout), 3*time.Second),
+	}
 	n.api = api.NewServer(api.Options{
 		Identity: n.identity, Chain: parts.chain, Pool: parts.pool, Syncer: parts.syncer, Network: n.peers, Events: &parts.events,
 		Metrics: parts.metrics.NewHandler(n.readSamples), Logger: n.logger,

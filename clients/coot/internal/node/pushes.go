@@ -30,6 +30,17 @@ type headAnnouncement struct {
 	dueAt time.Duration
 }
 
+// ownPush is a block of this node's signer that has no certificate yet.
+type ownPush struct {
+	root    types.Root
+	slot    uint64
+	encoded []byte
+
+	// mutex guards receivers. It is taken before the lock of the links.
+	mutex     sync.Mutex
+	receivers []grid.Origin
+}
+
 // pushState is what SEGMENT-PUSH-1 keeps between blocks. It is safe for concurrent use.
 type pushState struct {
 	// runningCounts has each member's pushed blocks that are being handled.
@@ -38,6 +49,8 @@ type pushState struct {
 	gossipedSlot atomic.Uint64
 	// largeBlock is the latest block for the import queue whose manifest may still arrive, or nil.
 	largeBlock atomic.Pointer[types.Block]
+	// uncertified is the latest own push, or nil.
+	uncertified atomic.Pointer[ownPush]
 	// announcement is that of the current head, or nil.
 	announcement atomic.Pointer[headAnnouncement]
 
@@ -54,6 +67,9 @@ func (s *pushState) noteInitialImport(root types.Root, now time.Duration) {
 }
 
 func (s *pushState) noteCertificate(root types.Root, now time.Duration) {
+	if pushed := s.uncertified.Load(); pushed != nil && pushed.root == root {
+		s.uncertified.CompareAndSwap(pushed, nil)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if root == s.initialRoot {
@@ -147,9 +163,13 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 	if len(block.Body.Transfers) > maxDoublePushTransfers {
 		foreignCount = 1
 	}
-	encoded := block.Encode()
-	receivers, sentCounts := n.pushBlock(encoded, foreignCount)
-	n.startRepair(n.prober.NotePush(block.Root, encoded, receivers))
+	pushed := &ownPush{root: block.Root, slot: block.Header.GetSlot(), encoded: block.Encode()}
+	pushed.mutex.Lock()
+	n.pushes.uncertified.Store(pushed)
+	receivers, sentCounts := n.pushBlock(pushed.encoded, foreignCount)
+	pushed.receivers = slices.Clip(receivers)
+	pushed.mutex.Unlock()
+	n.startRepair(n.prober.NotePush(block.Root, pushed.encoded, receivers))
 	for index, member := range n.chain.GetView().HeadState.Members {
 		needsGossip = needsGossip || member.IsActive && uint64(index) != n.member && sentCounts[uint64(index)] == 0
 	}
@@ -158,6 +178,31 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 	}
 	n.StartJob(func() { n.gossipUnlessCertified(block) })
 	return false
+}
+
+// completePush sends the latest own block on a link that has opened since its push, unless that foreign member has a copy.
+// A node tells its signers that it is ready before it has links or a gossip mesh (SERVE-1), so its first proposal can precede both.
+func (n *core) completePush(link grid.Origin) {
+	pushed := n.pushes.uncertified.Load()
+	if pushed == nil {
+		return
+	}
+	pushed.mutex.Lock()
+	defer pushed.mutex.Unlock()
+	hasCopy := func(receiver grid.Origin) bool {
+		return receiver == link || receiver.Member == link.Member && link.Member != n.member
+	}
+	if !slices.ContainsFunc(pushed.receivers, hasCopy) {
+		pushed.receivers = append(pushed.receivers, link)
+		n.SendLinkFrame(link.Key, wire.Frame{Kind: direct.KindPushedBlock, Payload: pushed.encoded})
+	}
+}
+
+// expirePush forgets an own block of an earlier slot.
+func (n *core) expirePush() {
+	if pushed := n.pushes.uncertified.Load(); pushed != nil && int64(pushed.slot) < n.getClockSlot() {
+		n.pushes.uncertified.CompareAndSwap(pushed, nil)
+	}
 }
 
 // gossipUnlessCertified covers the pushes that a member has missed despite the probe.

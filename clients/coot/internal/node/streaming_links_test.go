@@ -84,6 +84,7 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 	publishBuilt(true)
 	expectSent("member without a link", tip, []int{1, 1, 1, 1, 1, 0, 1}, 1)
 	f.openLinks(3)
+	expectSent("its first link", tip, []int{0, 0, 0, 0, 0, 0, 0, 1}, 0)
 	publishBuilt(true)
 	expectSent("all members", tip, []int{1, 1, 1, 1, 1, 0, 1, 1}, 0)
 	publishBuilt(false)

@@ -65,3 +65,44 @@ func TestFailedForwardingConnectionIsRedialledWithinTwoIntervals(t *testing.T) {
 	}
 	f.expectForwarded("second dial", logs, [5]int{1, 1, 1, 1, 0})
 }
+
+func TestOrphanedTransferIsForwardedAgainInTheSameSlot(t *testing.T) {
+	for name, runsBetweenImports := range map[string]bool{"forwarder sees the inclusion": true, "two imports between its steps": false} {
+		f := newStreamingFixture(t, 16)
+		logs, transfers := f.addRoutes(), signTransfers(f.NewSender(0), 1)
+		parent := f.importInitial(f.Genesis, 1)
+		f.submit(transfers)
+		f.expectForwarded(name+": accepted", logs, [5]int{1, 1, 1, 1, 0})
+		f.Import(f.core.chain, f.ExtendSegment(parent, transfers...))
+		f.clock.advance(f.core.chain.GetSegmentInterval())
+		if runsBetweenImports {
+			f.expectForwarded(name+": included", logs, [5]int{})
+		}
+		viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), types.BlockBody{Certificates: []types.Certificate{f.Certify(parent)}})
+		f.Import(f.core.chain, viewChange)
+		if head := f.core.chain.GetView().Head; head.Root != viewChange.Root {
+			t.Fatalf("head_position=%d, expected the view change", head.Header.Position)
+		}
+		f.expectForwarded(name+": orphaned", logs, [5]int{1, 1, 1, 1, 0})
+	}
+}
+
+func TestUncertifiedOwnBlockIsPushedToLinksThatOpenLater(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	expectPushes := func(name string, expected ...int) {
+		t.Helper()
+		if counts := f.takePushCounts(); !slices.Equal(counts, expected) {
+			t.Errorf("SEGMENT-PUSH-1: %s: counts=%v, expected %v", name, counts, expected)
+		}
+	}
+	f.openLinks(1)
+	first := f.Extend(f.Genesis, 1, types.BlockBody{})
+	f.core.SubmitBlock(first.Block, true)
+	expectPushes("open link", 1)
+	f.openLinks(1, 2, 2, 0, 0)
+	f.core.HandleLinkState(f.links[4], 2)
+	expectPushes("new links", 0, 0, 1, 0, 1, 1)
+	f.deliver(f.Certify(first))
+	f.openLinks(3)
+	expectPushes("certified block", make([]int, 7)...)
+}

@@ -128,6 +128,7 @@ func (s *voteService) getUsage() limits.Usage {
 func (n *core) HandleLinkState(origin grid.Origin, collectorPeriod uint64) {
 	n.roundTrips.AddLink(origin.Key, origin.Member)
 	n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleLinkState(origin, collectorPeriod) })
+	n.completePush(origin)
 }
 
 func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {

@@ -125,49 +125,81 @@ func (n *Network) writeStatus(stream io.Writer, backing []wire.Frame) error {
 	return err
 }
 
-// readSession implements the receiving side of NET-SESSION-1.
+// sessionReader is the receiving side of one session stream (NET-SESSION-1).
+type sessionReader struct {
+	*Network
+	sender *remote
+	// hasHello says that the stream counts in sender.helloStreams.
+	hasHello bool
+}
+
+// readSession returns when the stream ends or has an invalid frame, for which it bans the peer.
 func (n *Network) readSession(stream network.Stream) {
 	defer stream.Close()
-	current := n.attach(stream.Conn())
-	if current == nil {
+	session := sessionReader{Network: n, sender: n.attach(stream.Conn())}
+	if session.sender == nil {
 		return
 	}
-	reader, hasHello := bufio.NewReaderSize(stream, 512), false
-	var err error
-	for err == nil {
-		var kind uint8
-		var payload []byte
-		kind, payload, err = wire.ReadFrame(reader, wire.GetDefaultLimit)
-		switch {
-		case err != nil:
-		case kind == wire.KindHello && !hasHello:
-			err = n.handleHello(current, payload)
-			hasHello = err == nil
-		case kind == wire.KindStatus && hasHello:
-			err = n.handleStatus(current, payload)
-		case kind == wire.KindSynced && hasHello:
-			n.handleSynced(current)
-		case kind == wire.KindBacking && hasHello:
-			err = n.handleBacking(current, payload)
-		case (kind == wire.KindPartHave || kind == wire.KindPartRequest) && hasHello:
-			err = n.handlePartSet(current, kind, payload)
-		case kind == wire.KindCertificate && n.isAuthenticated(current.id):
-			err = n.Node.HandleLooseCertificate(current.key, payload)
-		case kind == wire.KindReplacedEntry && hasHello:
-			err = n.handleReplacedEntry(current, payload)
-		case kind == wire.KindGoodbye:
-			err = n.handleGoodbye(current, payload)
+	defer session.releaseHello()
+	if err := session.readFrames(bufio.NewReaderSize(stream, 512)); errors.Is(err, wire.ErrInvalid) {
+		n.penalize(session.sender, banPenalty, err)
+	}
+}
+
+func (r *sessionReader) readFrames(input *bufio.Reader) error {
+	for {
+		kind, payload, err := wire.ReadFrame(input, wire.GetDefaultLimit)
+		if err == nil {
+			err = r.handleFrame(kind, payload)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(current, banPenalty, err)
+}
+
+// handleFrame skips unknown kinds, a second Hello, and the frames that need a Hello before it.
+func (r *sessionReader) handleFrame(kind uint8, payload []byte) error {
+	switch {
+	case kind == wire.KindGoodbye:
+		return r.handleGoodbye(r.sender, payload)
+	case kind == wire.KindCertificate && r.isAuthenticated(r.sender.id):
+		return r.Node.HandleLooseCertificate(r.sender.key, payload)
+	case r.hasHello:
+		return r.handleAnnouncement(kind, payload)
+	case kind == wire.KindHello:
+		err := r.handleHello(r.sender, payload)
+		r.hasHello = err == nil
+		return err
 	}
-	defer n.lock()()
-	if hasHello {
-		current.helloStreams--
-		if current.helloStreams == 0 && current.state != sessionClosing {
-			current.helloTimer.Reset(wire.HelloTimeout)
-		}
+	return nil
+}
+
+func (r *sessionReader) handleAnnouncement(kind uint8, payload []byte) error {
+	switch kind {
+	case wire.KindPartHave, wire.KindPartRequest:
+		return r.handlePartSet(r.sender, kind, payload)
+	case wire.KindStatus:
+		return r.handleStatus(r.sender, payload)
+	case wire.KindBacking:
+		return r.handleBacking(r.sender, payload)
+	case wire.KindReplacedEntry:
+		return r.handleReplacedEntry(r.sender, payload)
+	case wire.KindSynced:
+		r.handleSynced(r.sender)
+	}
+	return nil
+}
+
+// releaseHello starts the timeout of NET-SESSION-1.2 if this was the peer's last stream with a Hello.
+func (r *sessionReader) releaseHello() {
+	if !r.hasHello {
+		return
+	}
+	defer r.lock()()
+	r.sender.helloStreams--
+	if r.sender.helloStreams == 0 && r.sender.state != sessionClosing {
+		r.sender.helloTimer.Reset(wire.HelloTimeout)
 	}
 }
 

@@ -47,6 +47,16 @@ func (f *forwardingPass) noteQueued(id types.TransferID) {
 	}
 }
 
+// markAllUnsent follows a reorg of blocks that the queues never followed. Any queued transfer may have been in one of those,
+// and its receivers have then dropped it (SEGMENT-FORWARD-1). The transfers of other orphaned blocks return from the log as unsent.
+func (p *Pool) markAllUnsent() {
+	for _, queue := range p.queues.lists {
+		for index := range queue.items {
+			queue.items[index].targetSlot = 0
+		}
+	}
+}
+
 // CountNewlyQueued returns the number of transfers that were accepted since the last TakeUnsent.
 func (p *Pool) CountNewlyQueued() int {
 	defer p.lockAndFollowHead()()

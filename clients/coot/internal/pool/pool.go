@@ -220,6 +220,9 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 	if isReorg || p.view.Head.Root != old.Head.Root {
 		oldHead := &old.Head.Header // The old states are garbage during a reload.
 		if isReorg {
+			if p.view.ReorgCount > old.ReorgCount+1 || p.view.OrphanedRoot != old.Head.Root {
+				p.markAllUnsent()
+			}
 			p.log.forgetOrphanedMarks(p.chain)
 			p.reload(nil)
 		} else {

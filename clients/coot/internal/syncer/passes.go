@@ -34,7 +34,7 @@ type pass struct {
 	wasPinEstablished, wasBacked bool
 	visitedCount                 int
 	fetches                      []*fetch
-	isFinished                   bool
+	isExtended, isFinished       bool
 }
 
 // LacksStake reports whether only a condition on stake keeps the node syncing, so that it should dial more members (NET-PEERS-6).
@@ -60,8 +60,28 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.summarize().hasAppliedAnchor {
 		return wait
 	}
+	if s.extendPass(current) {
+		return s.stepPasses(ctx)
+	}
 	s.finishPass(current)
 	return 0
+}
+
+// extendPass appends the peers that have announced a higher horizon during the pass, and reports whether there are any.
+// A replay can take seconds, and the node must not become ready with the finalized block of its start.
+// It does so only once, because a slow node would find a further segment finalized each time.
+func (s *Syncer) extendPass(current *pass) bool {
+	if current.isExtended || current.summarize().hasAppliedAnchor {
+		return false
+	}
+	current.isExtended = true
+	for _, peer := range s.listPeers() {
+		hasFailed := func(visited wire.PeerStatus) bool { return visited.Key == peer.Key && s.needsFetch(&visited) }
+		if s.needsRecord(&peer) && !slices.ContainsFunc(current.peers, hasFailed) {
+			current.peers = append(current.peers, peer)
+		}
+	}
+	return current.visitedCount < len(current.peers)
 }
 
 // startPass returns zero if it has started one, and otherwise the time to wait.

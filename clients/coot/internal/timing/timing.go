@@ -105,6 +105,8 @@ const (
 	RecentAcceptance SlotTimer = 32
 	// ForwardingRedial separates two dials of a proposer's node.
 	ForwardingRedial SlotTimer = 1.0 / 6
+	// ForwardingAcknowledgementTimeout has a floor in seconds.
+	ForwardingAcknowledgementTimeout SlotTimer = 0.5
 	// RouteRequestInterval separates two requests for a missing route (FORWARD-1).
 	RouteRequestInterval SlotTimer = 0.5
 	// BatchRead is how long a large batch that is still arriving delays the others.
