@@ -35,8 +35,8 @@ var (
 	logOutput = logqueue.New(os.Stderr)
 )
 
-// exit prints a fatal error as one line. Of concurrent callers, only the first prints.
-func exit(err error) {
+// exitWithError prints a fatal error as one line. Of concurrent callers, only the first prints.
+func exitWithError(err error) {
 	exitMutex.Lock()
 	logOutput.Finish("coot: "+strings.ReplaceAll(err.Error(), "\n", "; ")+"\n", exitTimeout)
 	os.Exit(1)
@@ -46,7 +46,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := newCommand().ExecuteContext(ctx); err != nil {
-		exit(err)
+		exitWithError(err)
 	}
 	logOutput.Finish("", exitTimeout)
 }
@@ -68,12 +68,12 @@ func startLogging(settings *config.Settings) (*slog.Logger, error) {
 }
 
 func newCommand() *cobra.Command {
-	options := node.Options{Settings: new(config.Settings), Faults: new(faults.Injector), Client: "coot/" + version, Exit: exit}
+	options := node.Options{Settings: new(config.Settings), Faults: new(faults.Injector), Client: "coot/" + version, Exit: exitWithError}
 	readSettings := func(*cobra.Command, []string) error {
 		if err := options.Settings.ApplyFile(); err != nil {
 			return err
 		}
-		return options.Faults.Load()
+		return options.Faults.LoadFile()
 	}
 	root := &cobra.Command{
 		Use: "coot", Short: "Run a Puddlewick node", Version: options.Client, Args: cobra.NoArgs, PreRunE: readSettings,
@@ -109,7 +109,7 @@ func newCommand() *cobra.Command {
 }
 
 func printGenesisRoot(options node.Options) error {
-	if err := options.Settings.Require("network-dir"); err != nil {
+	if err := options.Settings.RequireFlags("network-dir"); err != nil {
 		return err
 	}
 	networkFile, err := config.ReadNetworkFile(options.Settings.NetworkDirectory)

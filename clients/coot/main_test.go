@@ -25,7 +25,7 @@ func TestProcessOutlivesItsLogStream(t *testing.T) {
 		for range 100_000 {
 			logger.Info("a line")
 		}
-		exit(errors.New("the end of the test"))
+		exitWithError(errors.New("the end of the test"))
 	}
 	for name, isClosed := range map[string]bool{"closed": true, "never read": false} {
 		t.Run(name, func(t *testing.T) {

@@ -38,8 +38,8 @@ func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFo
 	return holder, types.DecodeInto(&holder.Signed, token[:config.SignedCredentialBytes]) == nil
 }
 
-// authorize checks the token, or without tokens the Host header, which stops DNS rebinding (API-AUTH-1).
-func (c *call) authorize() error {
+// checkAuthorization checks the token, or without tokens the Host header, which stops DNS rebinding (API-AUTH-1).
+func (c *call) checkAuthorization() error {
 	if !c.RequiresToken {
 		host := (&url.URL{Host: c.Host}).Hostname()
 		if !wire.IsLoopbackHost(host) {

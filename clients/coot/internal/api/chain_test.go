@@ -21,7 +21,7 @@ func TestHeadersDuringABackfillAreCompleteOrUnavailable(t *testing.T) {
 	var ancestors []*types.Block
 	for slot := range anchorSlot + 2 {
 		tips = append(tips, network.ExtendCertified(tips[slot]))
-		network.Import(server.Chain, tips[slot+1])
+		network.ImportBlocks(server.Chain, tips[slot+1])
 	}
 	for _, tip := range slices.Backward(tips[1:anchorSlot]) {
 		ancestors = append(ancestors, tip.Block)
@@ -43,7 +43,7 @@ func TestHeadersDuringABackfillAreCompleteOrUnavailable(t *testing.T) {
 		}
 	}
 	for range roundCount {
-		server.Chain = network.Open(new(memstore.Store), chain.Options{})
+		server.Chain = network.OpenChain(new(memstore.Store), chain.Options{})
 		if err := errors.Join(anchorErr, server.Chain.ApplyAnchor(anchor, tips[anchorSlot].Block, tips[anchorSlot].State)); err != nil {
 			t.Fatal(err)
 		}

@@ -55,7 +55,7 @@ func (e *Events) getUsage() limits.Usage {
 	return usage
 }
 
-func (e *Events) publish(topic string, fields object) {
+func (e *Events) publishEvent(topic string, fields object) {
 	if !slices.ContainsFunc(e.subscribers, func(current *subscriber) bool { return slices.Contains(current.topics, topic) }) {
 		return
 	}
@@ -114,14 +114,14 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 		return
 	}
 	if block := update.Imported; isReady && block != nil {
-		e.publish("block", object{"slot": formatNumber(block.Header.GetSlot()), "position": block.Header.Position, "block": block.Root})
+		e.publishEvent("block", object{"slot": formatNumber(block.Header.GetSlot()), "position": block.Header.Position, "block": block.Root})
 	}
 	epoch := blockChain.Network.GetEpoch(head.Header.GetSlot())
 	mayBeReorg := isReady && fork.IsBefore(old.Header.Position) && !isCanonical(blockChain, old)
 	if mayBeReorg && (hasCheckpointSync || old.Header.Position.IsBefore(update.New.Earliest.Header.Position)) {
 		e.endHeadStreams()
 	} else if mayBeReorg {
-		e.publish("chain_reorg", object{
+		e.publishEvent("chain_reorg", object{
 			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "depth": formatNumber(old.Header.GetSlot() - fork.GetSlot()),
 			"epoch":          formatNumber(epoch),
 			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
@@ -134,24 +134,24 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 			fields["slot"], fields["position"], fields["block"], fields["state"] = formatNumber(head.Header.GetSlot()),
 				head.Header.Position, head.Root, head.Header.StateRoot
 			fields["epoch_transition"] = parent != nil && blockChain.Network.GetEpoch(parent.Header.GetSlot()) != epoch
-			e.publish(topic, fields)
+			e.publishEvent(topic, fields)
 		}
 		publishHead("head", object{"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot})
 		publishHead("head_v2", object{"current_epoch_dependent_root": genesisRoot, "next_epoch_dependent_root": genesisRoot, "payload_status": "full"})
 	}
 	finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.Source.GetSlot()), update.New.Checkpoint
 	if finalizedEpoch > blockChain.Network.GetEpoch(update.Old.Source.GetSlot()) {
-		e.publish("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
+		e.publishEvent("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
 	}
 	if finalized := update.New.Finalized; finalized.Root != update.Old.Finalized.Root {
-		e.publish("finalized_block", object{
+		e.publishEvent("finalized_block", object{
 			"slot": formatNumber(finalized.Header.GetSlot()), "position": finalized.Header.Position, "block": finalized.Root, "state": finalized.Header.StateRoot,
 			"height": formatNumber(finalized.Header.Height),
 		})
 	}
 }
 
-func (e *Events) subscribe(added *subscriber) (unsubscribe func()) {
+func (e *Events) addSubscriber(added *subscriber) (unsubscribe func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.subscribers = append(e.subscribers, added)
@@ -177,7 +177,7 @@ func (c *call) streamEvents() error {
 		cancel()
 		_ = controller.SetWriteDeadline(time.Now())
 	}}
-	defer c.Events.subscribe(current)()
+	defer c.Events.addSubscriber(current)()
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
 	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.Network.GetDuration(timing.Slot)))
@@ -188,7 +188,7 @@ func (c *call) streamEvents() error {
 		case <-ctx.Done():
 			return nil
 		case <-keepAlive.C:
-			if c.authorize() != nil {
+			if c.checkAuthorization() != nil {
 				return nil // The token has expired or is revoked.
 			}
 		case queued, isOpen := <-current.queue:

@@ -24,13 +24,13 @@ func (o *eventObserver) HandleUpdate(update *chain.Update) {
 
 func TestReorgWhileSyncingIsPublishedOnce(t *testing.T) {
 	network, observer, queue := testchain.New(t, 1, 1), &eventObserver{isReady: true}, make(chan *[]byte, 8)
-	observer.chain = network.Open(new(memstore.Store), chain.Options{Observer: observer})
-	observer.events.subscribe(&subscriber{topics: []string{"chain_reorg"}, queue: queue})
-	orphan, tip := network.Extend(network.Genesis, 1, types.BlockBody{}), network.Genesis
-	network.Import(observer.chain, orphan)
+	observer.chain = network.OpenChain(new(memstore.Store), chain.Options{Observer: observer})
+	observer.events.addSubscriber(&subscriber{topics: []string{"chain_reorg"}, queue: queue})
+	orphan, tip := network.ExtendChain(network.Genesis, 1, types.BlockBody{}), network.Genesis
+	network.ImportBlocks(observer.chain, orphan)
 	for slot := uint64(2); slot < 6; slot++ {
-		tip, observer.isReady = network.Extend(tip, slot, types.BlockBody{}), slot%2 == 1
-		network.Import(observer.chain, tip)
+		tip, observer.isReady = network.ExtendChain(tip, slot, types.BlockBody{}), slot%2 == 1
+		network.ImportBlocks(observer.chain, tip)
 	}
 	if len(queue) != 1 {
 		t.Fatalf("event_count=%d, expected 1", len(queue))
@@ -42,17 +42,17 @@ func TestReorgWhileSyncingIsPublishedOnce(t *testing.T) {
 
 func TestCheckpointSyncEndsHeadStreamsWithoutAReorg(t *testing.T) {
 	network, observer := testchain.New(t, 1, 1), &eventObserver{isReady: true}
-	observer.chain = network.Open(new(memstore.Store), chain.Options{Observer: observer})
-	server, tip := network.Open(new(memstore.Store), chain.Options{}), network.ExtendCertified(network.Genesis)
-	network.Import(observer.chain, tip)
+	observer.chain = network.OpenChain(new(memstore.Store), chain.Options{Observer: observer})
+	server, tip := network.OpenChain(new(memstore.Store), chain.Options{}), network.ExtendCertified(network.Genesis)
+	network.ImportBlocks(observer.chain, tip)
 	for server.GetView().Finalized.Header.GetSlot() < 2*network.SlotsPerEpoch {
-		network.Import(server, tip)
+		network.ImportBlocks(server, tip)
 		tip = network.ExtendCertified(tip)
 	}
 	queues := map[string]chan *[]byte{}
 	for _, topic := range []string{"head", "chain_reorg", "block"} {
 		queues[topic] = make(chan *[]byte, 8)
-		observer.events.subscribe(&subscriber{topics: []string{topic}, queue: queues[topic]})
+		observer.events.addSubscriber(&subscriber{topics: []string{topic}, queue: queues[topic]})
 	}
 	view, anchor := server.GetView(), network.Genesis
 	for anchor.Root != view.Finalized.Root {
@@ -63,7 +63,7 @@ func TestCheckpointSyncEndsHeadStreamsWithoutAReorg(t *testing.T) {
 		t.Fatal(err)
 	}
 	observer.isReady = true
-	network.Import(observer.chain, network.ExtendCertified(anchor))
+	network.ImportBlocks(observer.chain, network.ExtendCertified(anchor))
 	if len(queues["block"]) != 1 {
 		t.Errorf("block_event_count=%d, expected 1", len(queues["block"]))
 	}

@@ -29,17 +29,17 @@ func newSegmentFixture(t *testing.T) *segmentFixture {
 	sender := f.NewSender(0)
 	first := f.ExtendCertified(f.Genesis, sender.SignPayment(1, 5, types.Reference{1}, 7, 9))
 	second := f.ExtendSegment(first, sender.SignPayment(1, 5, types.Reference{1}, 7, 9))
-	f.blocks = []*testchain.Tip{first, second, f.ExtendSegment(second, sender.Sign(1, 6))}
-	f.Import(f.server.Chain, f.blocks...)
-	f.finalize(second)
+	f.blocks = []*testchain.Tip{first, second, f.ExtendSegment(second, sender.SignTransfer(1, 6))}
+	f.ImportBlocks(f.server.Chain, f.blocks...)
+	f.finalizeBlock(second)
 	return f
 }
 
-func (f *segmentFixture) finalize(block *testchain.Tip) {
-	f.server.Chain.HandleCertificate(new(f.Finalize(block)), block.State.Committee)
+func (f *segmentFixture) finalizeBlock(block *testchain.Tip) {
+	f.server.Chain.HandleCertificate(new(f.FinalizeBlock(block)), block.State.Committee)
 }
 
-func (f *segmentFixture) get(path string, expectedStatus int) *httptest.ResponseRecorder {
+func (f *segmentFixture) sendGet(path string, expectedStatus int) *httptest.ResponseRecorder {
 	f.t.Helper()
 	recorder := httptest.NewRecorder()
 	f.server.NewHTTPServer().Handler.ServeHTTP(recorder,
@@ -53,21 +53,21 @@ func (f *segmentFixture) get(path string, expectedStatus int) *httptest.Response
 func TestSlotWithSegmentsIsServedWholeAndFinalOnlyOnceClosed(t *testing.T) {
 	f := newSegmentFixture(t)
 	for _, path := range []string{"blocks/1", "blocks/1/manifest", "blocks/1/parts/0"} {
-		f.get(path, http.StatusConflict)
+		f.sendGet(path, http.StatusConflict)
 	}
-	f.get(fmt.Sprint("blocks/", f.blocks[1].Header.Position.Encoded), http.StatusOK)
-	f.get(fmt.Sprint("blocks/", f.blocks[1].Header.Position.Encoded, "/segments"), http.StatusBadRequest)
+	f.sendGet(fmt.Sprint("blocks/", f.blocks[1].Header.Position.Encoded), http.StatusOK)
+	f.sendGet(fmt.Sprint("blocks/", f.blocks[1].Header.Position.Encoded, "/segments"), http.StatusBadRequest)
 	expected := types.Encode(&types.Segments{Blocks: []types.SignedBlock{f.blocks[0].SignedBlock, f.blocks[1].SignedBlock, f.blocks[2].SignedBlock}})
 	next := f.ExtendCertified(f.blocks[2])
-	f.Import(f.server.Chain, next)
+	f.ImportBlocks(f.server.Chain, next)
 	for _, finalized := range []*testchain.Tip{f.blocks[2], next} {
-		f.finalize(finalized)
-		response := f.get("blocks/1/segments", http.StatusOK)
+		f.finalizeBlock(finalized)
+		response := f.sendGet("blocks/1/segments", http.StatusOK)
 		if label := response.Header().Get("Puddlewick-Finalized"); label != fmt.Sprint(finalized == next) || !bytes.Equal(response.Body.Bytes(), expected) {
 			t.Errorf("API-ID-2: finalized=%s with %d bytes at finalized_position=%d, expected all three segments", label, response.Body.Len(), finalized.Header.Position)
 		}
 	}
-	f.get("blocks/2", http.StatusOK)
+	f.sendGet("blocks/2", http.StatusOK)
 }
 
 func TestFeedContinuesInsideASlot(t *testing.T) {
@@ -81,18 +81,18 @@ func TestFeedContinuesInsideASlot(t *testing.T) {
 			}
 			NextCursor string `json:"next_cursor"`
 		}
-		if err := json.Unmarshal(f.get("members/0/transfers?cursor="+cursor, http.StatusOK).Body.Bytes(), &page); err != nil {
+		if err := json.Unmarshal(f.sendGet("members/0/transfers?cursor="+cursor, http.StatusOK).Body.Bytes(), &page); err != nil {
 			t.Fatal(err)
 		}
 		items, cursor = append(items, fmt.Sprint(page.Data)), page.NextCursor
 	}
 	readPage()
-	f.finalize(f.blocks[2])
+	f.finalizeBlock(f.blocks[2])
 	readPage()
 	if expected := []string{"[{0 7 settled  9} {0 7 ignored duplicate 9}]", "[{0 0 settled  0}]"}; !slices.Equal(items, expected) {
 		t.Errorf("API-FEED-1: pages=%q, expected %q", items, expected)
 	}
-	if body := f.get("members/1/transfers", http.StatusOK).Body.String(); strings.Contains(body, "ignored") || strings.Count(body, "settled") != 2 {
+	if body := f.sendGet("members/1/transfers", http.StatusOK).Body.String(); strings.Contains(body, "ignored") || strings.Count(body, "settled") != 2 {
 		t.Errorf("API-FEED-1: the recipient's feed is %s, expected only the two settled transfers", body)
 	}
 }
@@ -102,9 +102,9 @@ func TestCursorOfAnotherChainIsRefused(t *testing.T) {
 	f := newSegmentFixture(t)
 	first := f.blocks[0].Header.Position.Encoded
 	for _, cursor := range []string{"0-0-0011223344556677", "3-0", "1-1", fmt.Sprint(first, "-2"), "18446744073709551615-0"} {
-		f.get("members/0/transfers?cursor="+cursor, http.StatusBadRequest)
+		f.sendGet("members/0/transfers?cursor="+cursor, http.StatusBadRequest)
 	}
 	for _, cursor := range []string{"2-0", fmt.Sprint(first, "-1"), fmt.Sprintf("0-0-%x", f.GenesisRoot[:8])} {
-		f.get("members/0/transfers?cursor="+cursor, http.StatusOK)
+		f.sendGet("members/0/transfers?cursor="+cursor, http.StatusOK)
 	}
 }

@@ -146,7 +146,7 @@ func (s *Server) NewHTTPServer() *http.Server {
 	for _, current := range append(listRoutes(), route{pattern: "/"}) {
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c := &call{Server: s, Request: request, writer: writer}
-			if err := c.dispatch(&current); err != nil {
+			if err := c.dispatchRoute(&current); err != nil {
 				c.writeError(cmp.Or(c.confirmReady(), err))
 			}
 		})
@@ -161,13 +161,13 @@ func (s *Server) NewHTTPServer() *http.Server {
 	}
 }
 
-func (c *call) dispatch(current *route) error {
+func (c *call) dispatchRoute(current *route) error {
 	controller := http.NewResponseController(c.writer)
 	_ = controller.SetWriteDeadline(time.Now().Add(bodyTimeout + writeTimeout))
 	if c.ContentLength != 0 {
 		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	err := c.authorize()
+	err := c.checkAuthorization()
 	if err != nil || current.pattern == healthPath && c.ContentLength != 0 {
 		// net/http would otherwise wait for the body before it answers (API-LIMIT-2).
 		c.writer.Header().Set("Connection", "close")

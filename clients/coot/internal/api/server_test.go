@@ -36,7 +36,7 @@ func (peerlessNode) HandleStateChange()                    {}
 
 // newTestServer returns the server of a node that is syncing until its first Syncer.Step.
 func newTestServer(t *testing.T, network *testchain.Network) *Server {
-	blockChain, logger := network.Open(new(memstore.Store), chain.Options{}), slog.New(slog.DiscardHandler)
+	blockChain, logger := network.OpenChain(new(memstore.Store), chain.Options{}), slog.New(slog.DiscardHandler)
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
 		Chain: blockChain, Clock: network.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(1)),
 		ReadCredentials: func() ([]types.SignedCredential, error) { return make([]types.SignedCredential, 1), nil },
@@ -177,16 +177,16 @@ func TestBlockThatIsPrunedDuringItsLookupIsNotLabelledUnfinalized(t *testing.T) 
 	network := testchain.New(t, 1, 1)
 	server := newTestServer(t, network)
 	server.Syncer.Step(t.Context())
-	server.Chain = network.Open(new(memstore.Store), chain.Options{RetainEpochs: 1})
+	server.Chain = network.OpenChain(new(memstore.Store), chain.Options{RetainEpochs: 1})
 	tip := network.ExtendCertified(network.Genesis)
-	network.Import(server.Chain, tip)
+	network.ImportBlocks(server.Chain, tip)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 	request.SetPathValue("id", tip.Root.String())
 	found, err := (&call{Server: server, Request: request}).resolveID(false, func(root types.Root) *chain.Entry {
 		entry := server.Chain.Tree.GetEntry(root)
 		for server.Chain.Tree.GetEntry(root) != nil {
 			tip = network.ExtendCertified(tip)
-			network.Import(server.Chain, tip)
+			network.ImportBlocks(server.Chain, tip)
 		}
 		return entry
 	})

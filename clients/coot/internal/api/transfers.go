@@ -159,7 +159,7 @@ func (c *call) holdTransfers(transfers []types.SignedTransfer) ([]pool.Answer, e
 	}
 	c.readyPeriod = 0 // A held transfer is acknowledged even if readiness expires during its fsync.
 	defer c.NoteAcceptance()
-	return c.Pool.Submit(transfers)
+	return c.Pool.SubmitTransfers(transfers)
 }
 
 func (c *call) lookUpStatuses(ids []types.TransferID) (answers []pool.Answer, err error) {

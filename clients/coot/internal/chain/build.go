@@ -30,10 +30,10 @@ func (c *Chain) GetBuildParent(slot uint64) types.Root {
 			return certified.Root
 		}
 	}
-	if loose := view.GetLooseCertificate(); loose != nil && slot >= loose.dueSlot {
-		isStranded := c.Processor.SelectCertificate(view.Head.Root, view.HeadState, slot, []*types.Certificate{loose.Certificate}) == nil
+	if unincluded := view.GetUnincludedCertificate(); unincluded != nil && slot >= unincluded.dueSlot {
+		isStranded := c.Processor.SelectCertificate(view.Head.Root, view.HeadState, slot, []*types.Certificate{unincluded.Certificate}) == nil
 		if isStranded {
-			return loose.Data.BlockRoot
+			return unincluded.Data.BlockRoot
 		}
 	}
 	return view.Head.Root
@@ -122,14 +122,14 @@ func getSlotProposer(block *types.BlockHeader, schedule *state.Schedule, slot ui
 func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *types.Block {
 	candidates.Body.Certificates = plan.Certificates
 	c.States.evictOldestIfFull()
-	block, post := c.Processor.Build(&plan.Parent.Header, plan.ParentState, plan.Position, candidates)
+	block, post := c.Processor.BuildBlock(&plan.Parent.Header, plan.ParentState, plan.Position, candidates)
 	c.States.prepared.Add(block.Root, post)
 	return block
 }
 
-// Confirm runs the transition without STF-HEADER-4 (SERVE-5), and keeps the post-state for the import.
+// ConfirmBlock runs the transition without STF-HEADER-4 (SERVE-5), and keeps the post-state for the import.
 // The block is unsigned, so it never causes a replay.
-func (c *Chain) Confirm(block *types.Block) error {
+func (c *Chain) ConfirmBlock(block *types.Block) error {
 	entry, parent := c.Tree.GetTreeEntry(block.Header.ParentRoot), c.States.findStateInMemory(block.Header.ParentRoot)
 	if entry == nil || parent == nil {
 		return types.Reject("SERVE-5", types.CodeUnknownParent, "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
@@ -140,7 +140,7 @@ func (c *Chain) Confirm(block *types.Block) error {
 	if err := transition.CheckBodyForm(block); err != nil {
 		return err
 	}
-	// The signer may publish the block on another node's word meanwhile. The lock makes the two share one transition.
+	// The signer may publish the block meanwhile, once another node has confirmed it. The lock makes the two share one transition.
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
 	if c.Tree.GetEntry(block.Root) != nil {

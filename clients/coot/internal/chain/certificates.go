@@ -28,8 +28,8 @@ type HighestCertificate struct {
 	dueSlot  uint64
 }
 
-// GetLooseCertificate returns the highest certificate if the head's chain does not include it or a later one, and otherwise nil.
-func (v *View) GetLooseCertificate() *HighestCertificate {
+// GetUnincludedCertificate returns the highest certificate if the head's chain does not include it or a later one, and otherwise nil.
+func (v *View) GetUnincludedCertificate() *HighestCertificate {
 	if v.Highest == nil || !v.Highest.Data.GetPosition().IsAfter(v.Head.Header.JustifiedPosition) {
 		return nil
 	}
@@ -38,8 +38,8 @@ func (v *View) GetLooseCertificate() *HighestCertificate {
 
 // GetCertifiedPosition returns the highest position that the head or the highest certificate justifies.
 func (v *View) GetCertifiedPosition() types.Position {
-	if loose := v.GetLooseCertificate(); loose != nil {
-		return loose.Data.GetPosition()
+	if unincluded := v.GetUnincludedCertificate(); unincluded != nil {
+		return unincluded.Data.GetPosition()
 	}
 	return v.Head.Header.JustifiedPosition
 }
@@ -219,7 +219,7 @@ func (c *Chain) SyncHighestCertificate() *HighestCertificate {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if _, isUncommitted := c.index.searchKey(highestCertificateKey); isUncommitted {
-		c.commit(c.GetView())
+		c.commitView(c.GetView())
 	}
 	return c.GetView().Highest
 }

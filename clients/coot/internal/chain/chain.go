@@ -160,14 +160,14 @@ var originKey, finalityKey = makeNamedKey("origin"), makeNamedKey("finality")
 // ReadOrigin returns nil for an empty store.
 func ReadOrigin(store Store) *Origin { return decodeValue[Origin](store, store.Get(originKey)) }
 
-// Initialize writes the genesis to an empty store.
-func Initialize(store Store, config types.Config, header *types.BlockHeader, genesisState *state.State) *Origin {
+// InitializeStore writes the genesis to an empty store.
+func InitializeStore(store Store, config types.Config, header *types.BlockHeader, genesisState *state.State) *Origin {
 	origin, root := &Origin{config, *header, genesisState.Sets.Active}, types.ComputeRoot(header)
 	index := newBlockIndex(store, &config)
 	index.Put(originKey, types.Encode(origin))
 	index.Put(finalityKey, types.Encode(&finalityMark{FinalizedRoot: root, EarliestRoot: root}))
 	index.addCanonical(&Entry{Header: *header, Root: root})
-	index.commit()
+	index.commitRows()
 	return origin
 }
 
@@ -190,12 +190,12 @@ func Open(options Options) (*Chain, error) {
 		Finalized: c.index.requireEntry(mark.FinalizedRoot), Earliest: c.index.requireEntry(mark.EarliestRoot), Source: mark.Source,
 		Record: getOptional(mark.Record), Waiting: getOptional(mark.Waiting), Sets: proof.NewSetHistory(ReadOrigin(options.Store).Set),
 	}
-	for _, value := range c.index.scan([]byte{prefixHandoff}) {
+	for _, value := range c.index.scanRows([]byte{prefixHandoff}) {
 		view.Sets = view.Sets.Append(decodeValue[types.FinalizedRecord](options.Store, value))
 	}
 	view.Head, view.Checkpoint = view.Finalized, c.index.findCheckpoint(view, c.Network.GetEpoch(view.Source.GetSlot()))
 	view.Horizon = c.getHorizon(view.Source, view.Record)
-	tree.publish(c.index.clone(), view)
+	tree.publishView(c.index.clone(), view)
 	c.restoreCheckpointSnapshot(view.Checkpoint)
 	finalizedState, _, err := c.States.computeState(c.index, view.Finalized)
 	if err != nil {
@@ -286,7 +286,7 @@ func (c *Chain) SetFlag(name string) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.index.Put(makeNamedKey("flag/"+name), []byte{1})
-	c.commit(c.GetView())
+	c.commitView(c.GetView())
 }
 
 // GetUsage reports the collections in memory.

@@ -24,7 +24,7 @@ func (s *hookedStore) Commit(rows []chain.Row) {
 
 func TestQueriesDuringCommitSeeThePreviousView(t *testing.T) {
 	network, store := testchain.New(t, 4, 4), &hookedStore{afterCommit: func() {}}
-	blockChain, tip, commitCount := network.Open(store, chain.Options{}), network.Genesis, 0
+	blockChain, tip, commitCount := network.OpenChain(store, chain.Options{}), network.Genesis, 0
 	store.afterCommit = func() {
 		commitCount++
 		head, err := blockChain.Tree.GetAncestorAt(types.LastPosition)
@@ -34,7 +34,7 @@ func TestQueriesDuringCommitSeeThePreviousView(t *testing.T) {
 	}
 	for range 5 {
 		tip = network.ExtendCertified(tip)
-		network.Import(blockChain, tip)
+		network.ImportBlocks(blockChain, tip)
 	}
 	if commitCount == 0 {
 		t.Fatal("commit_count=0, expected a commit for each finalized block")
@@ -43,7 +43,7 @@ func TestQueriesDuringCommitSeeThePreviousView(t *testing.T) {
 
 func TestProofIsNotedWhileAnotherEditHoldsTheLock(t *testing.T) {
 	network, store := testchain.New(t, 4, 4), &hookedStore{afterCommit: func() {}}
-	blockChain, tip := network.Open(store, chain.Options{}), network.Genesis
+	blockChain, tip := network.OpenChain(store, chain.Options{}), network.Genesis
 	for range 4 {
 		tip = network.ExtendCertified(tip)
 	}

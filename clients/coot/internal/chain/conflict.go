@@ -12,7 +12,8 @@ var ErrFinalizedConflict = errors.New("conflicts with the finalized block")
 
 // NewConflictError reports that the finalized block at position does not descend from finalized.
 func NewConflictError(position types.Position, finalized *Entry) error {
-	return fmt.Errorf("SYNC-JUMP-4: the chain of the block at slot=%d %w at slot=%d with root=%s; keep the data directory, and compare the members' finalized roots",
+	return fmt.Errorf("SYNC-JUMP-4: the chain of the block at slot=%d %w at slot=%d with root=%s; "+
+		"keep the data directory, and compare the members' finalized roots",
 		position.GetSlot(), ErrFinalizedConflict, finalized.Header.GetSlot(), finalized.Root)
 }
 

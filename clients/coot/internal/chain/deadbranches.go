@@ -36,7 +36,7 @@ func (c *Chain) PruneDeadBranches() {
 // listDeadBlocks returns the side blocks that are, with all their descendants, at or below lastLocation and not certified by highest.
 func (t *blockIndex) listDeadBlocks(lastLocation uint64, highest *HighestCertificate) (dead []types.Root) {
 	var roots []types.Root
-	for _, root := range t.scan([]byte{prefixSide}) {
+	for _, root := range t.scanRows([]byte{prefixSide}) {
 		roots = append(roots, types.Root(root))
 	}
 	hasLiveChild := map[types.Root]bool{}

@@ -116,7 +116,7 @@ func (e *edit) addFailure(added *Failure) {
 
 // freeForgottenFailures frees the bodies of the failed blocks that are no longer cached (NODE-STORE-4).
 func (e *edit) freeForgottenFailures() {
-	for key, root := range e.chain.index.scan([]byte{prefixFailed}) {
+	for key, root := range e.chain.index.scanRows([]byte{prefixFailed}) {
 		if !e.chain.Failures.failed.Contains(types.Root(root)) {
 			e.chain.index.Delete(key)
 			e.removedLocations = append(e.removedLocations, binary.BigEndian.Uint64(key[1:]))
@@ -167,7 +167,7 @@ func (c *Chain) RetryDivergence() {
 		if err != nil {
 			c.store.Fail(fmt.Errorf("read the failed block at slot=%d: %w", failure.Header.Position, err))
 		}
-		if c.Import(block) != nil && c.Tree.GetTreeEntry(failure.Root) == nil {
+		if c.ImportBlock(block) != nil && c.Tree.GetTreeEntry(failure.Root) == nil {
 			return
 		}
 	}

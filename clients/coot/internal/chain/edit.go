@@ -37,9 +37,9 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 	current.maintainSnapshots()
 	prunedSlot := current.pruneHistory()
 	if current.needsCommit || c.uncommittedCount >= maxUncommittedBlocks {
-		c.commit(&next) // Nothing is reported as final before it is durable (FC-FINAL-3).
+		c.commitView(&next) // Nothing is reported as final before it is durable (FC-FINAL-3).
 	} else {
-		c.Tree.publish(c.index.clone(), &next)
+		c.Tree.publishView(c.index.clone(), &next)
 	}
 	c.States.dropFinalizedStates(next.Finalized.Header.Position)
 	if c.observer != nil {
@@ -56,14 +56,14 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 	}
 }
 
-// commit makes the index and the finality of view durable, and then publishes both. The caller holds writeMutex.
-func (c *Chain) commit(view *View) {
+// commitView makes the index and the finality of view durable, and then publishes both. The caller holds writeMutex.
+func (c *Chain) commitView(view *View) {
 	c.index.Put(finalityKey, types.Encode(&finalityMark{view.Finalized.Root, view.Earliest.Root, view.Source, makeOptional(view.Record),
 		makeOptional(view.Waiting)}))
 	c.Tree.preserveRows(c.index.rows)
-	c.index.commit()
+	c.index.commitRows()
 	c.uncommittedCount = 0
-	c.Tree.publish(c.index.clone(), view)
+	c.Tree.publishView(c.index.clone(), view)
 }
 
 func (e *edit) setHead(head *Entry) {

@@ -140,14 +140,14 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 		if !c.index.isCanonical(source) {
 			e.setHead(source)
 		}
-		e.finalize(source, sourceState, record.Proof.Data.Source.Position, &record)
+		e.finalizeBlock(source, sourceState, record.Proof.Data.Source.Position, &record)
 	} else if e.Waiting == nil || horizon.IsAfter(c.Network.GetHorizon(&e.Waiting.Proof.Data)) {
 		e.Waiting = &record
 	}
 }
 
-// finalize makes a canonical block the finalized block. The record may be nil.
-func (e *edit) finalize(block *Entry, post *state.State, source types.Position, record *types.FinalizedRecord) {
+// finalizeBlock makes a canonical block the finalized block. The record may be nil.
+func (e *edit) finalizeBlock(block *Entry, post *state.State, source types.Position, record *types.FinalizedRecord) {
 	c := e.chain
 	e.Finalized, e.FinalizedState, e.Source, e.Record, e.needsCommit = block, post, source, record, true
 	e.Checkpoint = c.index.findCheckpoint(e.View, c.Network.GetEpoch(source.GetSlot()))
@@ -191,9 +191,9 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.
 		if record.Proof.Data.Source.Root == entry.Root {
-			edit.finalize(entry, post, record.Proof.Data.Source.Position, &record)
+			edit.finalizeBlock(entry, post, record.Proof.Data.Source.Position, &record)
 		} else {
-			edit.finalize(entry, post, c.Network.GetEpochStart(record.Proof.Data.Source.Position), nil)
+			edit.finalizeBlock(entry, post, c.Network.GetEpochStart(record.Proof.Data.Source.Position), nil)
 		}
 		edit.handleProof(&record, true)
 		edit.setEarliest(entry)

@@ -8,8 +8,8 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// Import verifies a block and adds it to the tree (FC-IMPORT-1 to FC-IMPORT-5). The error of a failed block is a *Failure.
-func (c *Chain) Import(block *types.Block) error {
+// ImportBlock verifies a block and adds it to the tree (FC-IMPORT-1 to FC-IMPORT-5). The error of a failed block is a *Failure.
+func (c *Chain) ImportBlock(block *types.Block) error {
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
 	start := c.clock.Elapsed()

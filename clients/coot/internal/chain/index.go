@@ -86,7 +86,7 @@ func (t *blockIndex) withStore(store Store) *blockIndex {
 	return &blockIndex{Overlay{store, t.rows}, store, t.config}
 }
 
-func (t *blockIndex) commit() {
+func (t *blockIndex) commitRows() {
 	t.store.Commit(t.rows)
 	t.rows = nil
 }
@@ -103,8 +103,8 @@ func decodeValue[T any](store Store, value []byte) *T {
 	return decoded
 }
 
-// scan iterates over the keys with the prefix of start, from start on. The caller may modify the table meanwhile.
-func (t *blockIndex) scan(start []byte) iter.Seq2[[]byte, []byte] {
+// scanRows iterates over the keys with the prefix of start, from start on. The caller may modify the table meanwhile.
+func (t *blockIndex) scanRows(start []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		row := t.findNearest(start, Ascending)
 		for row.Key != nil && row.Key[0] == start[0] && yield(row.Key, row.Value) {
@@ -116,7 +116,7 @@ func (t *blockIndex) scan(start []byte) iter.Seq2[[]byte, []byte] {
 // scanEntries is scan for keys whose values are block roots.
 func (t *blockIndex) scanEntries(start []byte) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for _, root := range t.scan(start) {
+		for _, root := range t.scanRows(start) {
 			if !yield(t.requireEntry(types.Root(root))) {
 				return
 			}
@@ -127,7 +127,7 @@ func (t *blockIndex) scanEntries(start []byte) iter.Seq[*Entry] {
 // ScanStoredEntries iterates over the committed blocks of all branches.
 func ScanStoredEntries(store Store) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for _, value := range newBlockIndex(store, nil).scan([]byte{prefixEntry}) {
+		for _, value := range newBlockIndex(store, nil).scanRows([]byte{prefixEntry}) {
 			if !yield(decodeValue[Entry](store, value)) {
 				return
 			}

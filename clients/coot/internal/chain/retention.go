@@ -59,10 +59,10 @@ func (e *edit) indexProgress() {
 	if index.Get(progressIndexKey) != nil {
 		return
 	}
-	for _, encoded := range index.scan([]byte{prefixRecord}) {
+	for _, encoded := range index.scanRows([]byte{prefixRecord}) {
 		index.noteProgress(decodeValue[types.FinalizedRecord](index.store, encoded))
 	}
-	for key := range index.scan([]byte{prefixFinalizationTime}) {
+	for key := range index.scanRows([]byte{prefixFinalizationTime}) {
 		index.Delete(key)
 	}
 	index.Put(progressIndexKey, []byte{1})
@@ -127,7 +127,7 @@ func (e *edit) findDurableBase() (base types.Position) {
 
 // deleteRowsBelow deletes the rows that have the prefix of end and a lower key.
 func (t *blockIndex) deleteRowsBelow(end []byte) {
-	for key := range t.scan(end[:1]) {
+	for key := range t.scanRows(end[:1]) {
 		if bytes.Compare(key, end) >= 0 {
 			break
 		}

@@ -14,9 +14,9 @@ func importBlocksUpTo(network *testchain.Network, target *chain.Chain, tip *test
 		if isCertified {
 			tip = network.ExtendCertified(tip)
 		} else {
-			tip = network.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{})
+			tip = network.ExtendChain(tip, tip.Header.GetSlot()+1, types.BlockBody{})
 		}
-		network.Import(target, tip)
+		network.ImportBlocks(target, tip)
 	}
 	return tip
 }
@@ -32,14 +32,14 @@ func TestClockCorrectionDoesNotShortenRetention(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, disk := testchain.New(t, 1, 1), new(memstore.Store)
-			opened := network.Open(disk, chain.Options{RetainEpochs: test.firstRetainEpochs})
+			opened := network.OpenChain(disk, chain.Options{RetainEpochs: test.firstRetainEpochs})
 			tip := importBlocksUpTo(network, opened, importBlocksUpTo(network, opened, network.Genesis, 40, false), 44, true)
 			network.Clock.StepTo(network.GetSlotStart(trueSlot))
 			if test.restartsWithStep {
-				opened = network.Open(disk.CopyDurable(), chain.Options{RetainEpochs: retainEpochs})
+				opened = network.OpenChain(disk.CopyDurable(), chain.Options{RetainEpochs: retainEpochs})
 			}
-			tip = network.Extend(tip, trueSlot, types.BlockBody{})
-			network.Import(opened, tip)
+			tip = network.ExtendChain(tip, trueSlot, types.BlockBody{})
+			network.ImportBlocks(opened, tip)
 			// Epochs 5, 12, 13 and 14 have finality by slot 120, and the first of them has finalized the stall.
 			for _, step := range []struct{ lastSlot, expectedSlot uint64 }{{112, 0}, {120, 40}, {128, 40}, {136, 96}} {
 				tip = importBlocksUpTo(network, opened, tip, step.lastSlot, true)
@@ -57,7 +57,7 @@ func TestClockCorrectionDoesNotShortenRetention(t *testing.T) {
 
 func TestPruningResumesAfterTheClockWasAhead(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	opened := network.Open(new(memstore.Store), chain.Options{RetainEpochs: 2})
+	opened := network.OpenChain(new(memstore.Store), chain.Options{RetainEpochs: 2})
 	tip := importBlocksUpTo(network, opened, network.Genesis, 10, true)
 	network.Clock.StepTo(network.GetSlotStart(14_400))
 	tip = importBlocksUpTo(network, opened, tip, 12, true)
@@ -67,8 +67,8 @@ func TestPruningResumesAfterTheClockWasAhead(t *testing.T) {
 	if earliestSlot := opened.GetView().Earliest.Header.Position; earliestSlot.GetSlot() <= 12 {
 		t.Errorf("NODE-STORE-5: earliest_slot=%d at slot 50, expected more than 12", earliestSlot)
 	}
-	orphaned := network.Extend(tip, 52, types.BlockBody{})
-	network.Import(opened, orphaned)
+	orphaned := network.ExtendChain(tip, 52, types.BlockBody{})
+	network.ImportBlocks(opened, orphaned)
 	for slot := uint64(52); slot <= 52+128; slot++ {
 		tip = importBlocksUpTo(network, opened, tip, slot, false)
 		opened.PruneDeadBranches()

@@ -161,7 +161,7 @@ func (s *States) replayPath(index *blockIndex, post *state.State, path []types.R
 		entry := index.requireEntry(root)
 		block, err := s.tree.readBlock(entry)
 		if err == nil {
-			post, err = s.processor.Replay(post, block)
+			post, err = s.processor.ReplayBlock(post, block)
 		}
 		if err != nil {
 			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Position, err)
@@ -187,13 +187,13 @@ func (s *States) addState(root types.Root, post *state.State) {
 func (e *edit) getState(entry *Entry) *state.State {
 	post, failed, err := e.chain.States.computeState(e.chain.index, entry)
 	if err != nil {
-		e.discard(failed, err)
+		e.discardBlock(failed, err)
 	}
 	return post
 }
 
-// discard removes an unfinalized block and its descendants (NODE-STORE-3).
-func (e *edit) discard(failed *Entry, cause error) {
+// discardBlock removes an unfinalized block and its descendants (NODE-STORE-3).
+func (e *edit) discardBlock(failed *Entry, cause error) {
 	index := e.chain.index
 	if !failed.Header.Position.IsAfter(e.Finalized.Header.Position) || !isDamage(cause) {
 		e.chain.store.Fail(cause)
@@ -254,7 +254,7 @@ func (c *Chain) getTreeState(root types.Root) *state.State {
 	}
 	post, failed, err := c.States.computeState(c.index, entry)
 	if err != nil {
-		c.applyEdit(func(edit *edit) { edit.discard(failed, err) })
+		c.applyEdit(func(edit *edit) { edit.discardBlock(failed, err) })
 	}
 	return post
 }

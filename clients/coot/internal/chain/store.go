@@ -83,10 +83,10 @@ type Store interface {
 	FindTransfers(ids []types.TransferID, isCanonical func(position types.Position, location uint64) bool) ([]TransferRecord, error)
 	// FreeBlocks may delete the blocks at locations, and others that isReferenced rejects.
 	FreeBlocks(locations []uint64, isReferenced func(root types.Root, location uint64) bool)
-	// PruneBlocks lets Maintain delete the blocks below a slot.
+	// PruneBlocks lets MaintainFiles delete the blocks below a slot.
 	PruneBlocks(slot uint64)
-	// Maintain does the bulk writes and deletions that other methods have deferred. Only SyncSnapshots waits for it.
-	Maintain()
+	// MaintainFiles does the bulk writes and deletions that other methods have deferred. Only SyncSnapshots waits for it.
+	MaintainFiles()
 
 	// SaveSnapshot and DeleteSnapshot do no I/O. They take effect at once for readers, and become durable in any order.
 	SaveSnapshot(id SnapshotID, source state.Source)

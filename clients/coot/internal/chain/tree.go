@@ -34,11 +34,11 @@ type Tree struct {
 // GetView never blocks.
 func (t *Tree) GetView() *View { return t.view.Load() }
 
-func (t *Tree) publish(index *blockIndex, view *View) {
+func (t *Tree) publishView(index *blockIndex, view *View) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.peerTree != nil {
-		t.peerTree.publish(index.withStore(t.peerTree.store), view)
+		t.peerTree.publishView(index.withStore(t.peerTree.store), view)
 	}
 	t.index = index
 	t.view.Store(view)
@@ -50,7 +50,7 @@ func (t *Tree) preserveRows(rows []Row) {
 	for _, row := range rows {
 		pinned.Put(row.Key, t.index.Get(row.Key))
 	}
-	t.publish(pinned, t.GetView())
+	t.publishView(pinned, t.GetView())
 }
 
 // readTree runs a query that sees no partial change.
@@ -170,7 +170,7 @@ func (t *Tree) GetLocator(peerEarliestSlot uint64, anchor *types.Root) []types.R
 	return readTree(t, func(view *View) (roots []types.Root) {
 		entry, headSlot := view.Head, view.Head.Header.GetSlot()
 		// An overloaded network forks often. Without the recent side blocks, each fetch would repeat a branch from its fork.
-		for _, root := range t.index.scan(makeKey(prefixSide, headSlot-min(headSlot, sideSlots))) {
+		for _, root := range t.index.scanRows(makeKey(prefixSide, headSlot-min(headSlot, sideSlots))) {
 			roots = append(roots, types.Root(root))
 		}
 		slices.Reverse(roots)
@@ -244,7 +244,7 @@ func (t *Tree) FindTransfers(ids []types.TransferID) ([]Inclusion, error) {
 // FindRecord returns the first adopted record whose source block is at or above a position, or nil (NODE-STORE-5).
 func (t *Tree) FindRecord(position types.Position) []byte {
 	return readTree(t, func(*View) []byte {
-		for _, encoded := range t.index.scan(makePositionKey(prefixRecord, position)) {
+		for _, encoded := range t.index.scanRows(makePositionKey(prefixRecord, position)) {
 			return encoded
 		}
 		return nil
@@ -255,7 +255,7 @@ func (t *Tree) FindRecord(position types.Position) []byte {
 func (t *Tree) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs {
 	return readTree(t, func(*View) *types.Handoffs {
 		var handoffs types.Handoffs
-		for _, encoded := range t.index.scan(makeKey(prefixHandoff, firstSetNumber)) {
+		for _, encoded := range t.index.scanRows(makeKey(prefixHandoff, firstSetNumber)) {
 			maxBytes -= len(encoded) + 4
 			if maxBytes < 0 {
 				break
@@ -289,7 +289,7 @@ func (t *Tree) GetVoteData(root types.Root) *types.VoteData {
 func (t *Tree) ListEntriesAt(position types.Position) []*Entry {
 	return readTree(t, func(*View) (entries []*Entry) {
 		for _, prefix := range [][]byte{makePositionKey(prefixCanonical, position), makePositionKey(prefixSide, position)} {
-			for key, root := range t.index.scan(prefix) {
+			for key, root := range t.index.scanRows(prefix) {
 				if !bytes.HasPrefix(key, prefix) {
 					break
 				}

@@ -95,7 +95,7 @@ func TestStalledBundleDownloadTimesOut(t *testing.T) {
 	}
 }
 
-func TestTLSKeyWithLooseModeIsRefused(t *testing.T) {
+func TestTLSKeyWithPermissiveModeIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tls.key")
 	for mode, isRefused := range map[os.FileMode]bool{0o600: false, 0o644: true, 0o620: true} {
 		if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, mode)); err != nil {

@@ -50,8 +50,8 @@ func readYAML(path string, target any) error {
 	return nil
 }
 
-// parseLooseHex is types.ParseHex with an optional prefix and surrounding white space. Its error does not quote text, which may be a secret.
-func parseLooseHex(target []byte, text string) error {
+// parseLenientHex is types.ParseHex with an optional prefix and surrounding white space. Its error does not quote text, which may be a secret.
+func parseLenientHex(target []byte, text string) error {
 	if types.ParseHex(target, []byte("0x"+strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x"))) != nil {
 		return fmt.Errorf("expected %d hex digits", 2*len(target))
 	}
@@ -147,7 +147,7 @@ func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
 		return nil, err
 	}
 	seed := make([]byte, ed25519.SeedSize)
-	if err := parseLooseHex(seed, string(content)); err != nil {
+	if err := parseLenientHex(seed, string(content)); err != nil {
 		return nil, fmt.Errorf("node-key=%s: %w", path, err)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
@@ -172,7 +172,7 @@ func ReadCredentials(path string) (credentials []types.SignedCredential, err err
 	for index, line := range strings.Fields(string(content)) {
 		var encoded [SignedCredentialBytes]byte
 		var signed types.SignedCredential
-		if err := errors.Join(parseLooseHex(encoded[:], line), types.DecodeInto(&signed, encoded[:])); err != nil {
+		if err := errors.Join(parseLenientHex(encoded[:], line), types.DecodeInto(&signed, encoded[:])); err != nil {
 			return nil, fmt.Errorf("credential=%s, entry %d: %w", path, index+1, err)
 		}
 		if index > 0 && signed.Credential.Member != credentials[0].Credential.Member {

@@ -131,8 +131,8 @@ func (s *Settings) applyValue(name string, node *yaml.Node) error {
 	return s.flags.Set(name, value)
 }
 
-// Require returns an error that names the first of the flags that is empty.
-func (s *Settings) Require(names ...string) error {
+// RequireFlags returns an error that names the first of the flags that is empty.
+func (s *Settings) RequireFlags(names ...string) error {
 	for _, name := range names {
 		if s.flags.Lookup(name).Value.String() == "" {
 			return fmt.Errorf("--%s is required", name)
@@ -143,7 +143,7 @@ func (s *Settings) Require(names ...string) error {
 
 // Validate checks the settings of a node, and fills in the advertised address.
 func (s *Settings) Validate() error {
-	if err := s.Require("network-dir", "datadir", "node-key", "credential"); err != nil {
+	if err := s.RequireFlags("network-dir", "datadir", "node-key", "credential"); err != nil {
 		return err
 	}
 	listenIP, err := netip.ParseAddr(s.ListenAddress)
@@ -207,7 +207,7 @@ func ParsePin(text string) (pin *chain.Pin, err error) {
 	pin = new(chain.Pin)
 	root, epoch, _ := strings.Cut(text, ":")
 	pin.Epoch, err = strconv.ParseUint(epoch, 10, 40)
-	if err != nil || parseLooseHex(pin.Root[:], root) != nil {
+	if err != nil || parseLenientHex(pin.Root[:], root) != nil {
 		return nil, fmt.Errorf("--wss-checkpoint=%q, expected 0x<block root>:<epoch>", text)
 	}
 	return pin, nil
@@ -233,7 +233,7 @@ func parseBootNode(text string) (types.PeerEntry, error) {
 	key, address, _ := strings.Cut(strings.TrimSpace(text), "@")
 	record := types.PeerEntry{PeerAddress: []byte(address)}
 	host, port, _ := net.SplitHostPort(address)
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" || len(address) > 128 || parseLooseHex(record.PublicKey[:], key) != nil {
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" || len(address) > 128 || parseLenientHex(record.PublicKey[:], key) != nil {
 		return record, fmt.Errorf("boot node %q, expected 0x<public key>@host:port", text)
 	}
 	return record, nil

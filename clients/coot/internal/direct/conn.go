@@ -107,8 +107,8 @@ func (c *Conn) CloseUnlessAuthorized() {
 	}
 }
 
-// handshake takes ownership of raw. dialled is nil on the accepting side.
-func (e *Endpoint) handshake(raw net.Conn, dialled *types.RouteNode) (*Conn, error) {
+// runHandshake takes ownership of raw. dialled is nil on the accepting side.
+func (e *Endpoint) runHandshake(raw net.Conn, dialled *types.RouteNode) (*Conn, error) {
 	wrapped, err := rawsocket.Wrap(raw)
 	if err != nil {
 		return nil, err
@@ -193,7 +193,7 @@ func (e *Endpoint) Dial(ctx context.Context, node *types.RouteNode) (*Conn, erro
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	return e.handshake(raw, node)
+	return e.runHandshake(raw, node)
 }
 
 // Read returns the next frame that isExpected accepts. It skips unknown kinds; Goodbye and other known kinds are errors.

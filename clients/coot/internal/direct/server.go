@@ -85,7 +85,7 @@ func (s *Server) Serve(listener net.Listener) {
 }
 
 func (s *Server) serveConnection(raw net.Conn) error {
-	connection, err := s.endpoint.handshake(raw, nil)
+	connection, err := s.endpoint.runHandshake(raw, nil)
 	if err != nil {
 		return err
 	}

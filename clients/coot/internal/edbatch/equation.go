@@ -56,7 +56,7 @@ func (s *equation) findInvalid(cache *keyCache, items []Item, order []int32) (in
 		if currentKey == nil || *currentKey != *item.PublicKey {
 			currentKey = item.PublicKey
 			s.keys = append(s.keys, curve.EdwardsPoint{})
-			isKeyValid = cache.decompress(&s.keys[len(s.keys)-1], currentKey)
+			isKeyValid = cache.decompressKey(&s.keys[len(s.keys)-1], currentKey)
 		}
 		s.terms = append(s.terms, term{itemIndex: itemIndex, keyIndex: int32(len(s.keys) - 1)})
 		if !isKeyValid || !s.prepareTerm(&s.terms[len(s.terms)-1], item) {
@@ -65,7 +65,7 @@ func (s *equation) findInvalid(cache *keyCache, items []Item, order []int32) (in
 		}
 	}
 	s.keyScalars = slices.Grow(s.keyScalars[:0], len(s.keys))[:len(s.keys)]
-	return s.bisect(s.terms, s.sumTerms(s.terms), invalid)
+	return s.bisectTerms(s.terms, s.sumTerms(s.terms), invalid)
 }
 
 // prepareTerm reports whether the signature is well formed: s canonical and R on the curve.
@@ -124,8 +124,8 @@ func (s *equation) sumTerms(terms []term) *curve.EdwardsPoint {
 	return curve.NewEdwardsPoint().MultiscalarMulVartime(s.scalars, s.points)
 }
 
-// bisect appends the invalid items among terms, whose sum is given. The right half's sum is a subtraction.
-func (s *equation) bisect(terms []term, sum *curve.EdwardsPoint, invalid []int) []int {
+// bisectTerms appends the invalid items among terms, whose sum is given. The right half's sum is a subtraction.
+func (s *equation) bisectTerms(terms []term, sum *curve.EdwardsPoint, invalid []int) []int {
 	if sum.IsSmallOrder() {
 		return invalid
 	}
@@ -135,5 +135,5 @@ func (s *equation) bisect(terms []term, sum *curve.EdwardsPoint, invalid []int) 
 	middle := len(terms) / 2
 	leftSum := s.sumTerms(terms[:middle])
 	rightSum := curve.NewEdwardsPoint().Sub(sum, leftSum)
-	return s.bisect(terms[middle:], rightSum, s.bisect(terms[:middle], leftSum, invalid))
+	return s.bisectTerms(terms[middle:], rightSum, s.bisectTerms(terms[:middle], leftSum, invalid))
 }

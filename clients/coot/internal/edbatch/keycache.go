@@ -43,8 +43,8 @@ func newKeyCache() keyCache {
 	return keyCache{seed: maphash.MakeSeed(), entries: make([]keyEntry, length)}
 }
 
-// decompress sets point and reports whether encoded is a point on the curve.
-func (c *keyCache) decompress(point *curve.EdwardsPoint, encoded *[32]byte) bool {
+// decompressKey sets point and reports whether encoded is a point on the curve.
+func (c *keyCache) decompressKey(point *curve.EdwardsPoint, encoded *[32]byte) bool {
 	entry := &c.entries[maphash.Bytes(c.seed, encoded[:])%uint64(len(c.entries))]
 	c.mutex.Lock()
 	if entry.hits > 0 && entry.encoded == *encoded {

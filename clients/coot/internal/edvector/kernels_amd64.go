@@ -94,21 +94,21 @@ var evenIndices, oddIndices = [laneCount]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [lan
 // transposeTile separates the even from the odd entries three times. Each round rotates an entry's 6-bit index by one bit.
 func transposeTile(row0, row1, row2, row3, row4, row5, row6, row7 archsimd.Int64x8) (a0, a1, a2, a3, a4, a5, a6, a7 archsimd.Int64x8) {
 	even, odd := *(*archsimd.Uint64x8)(unsafe.Pointer(&evenIndices)), *(*archsimd.Uint64x8)(unsafe.Pointer(&oddIndices))
-	a0, a4 = deinterleave(row0, row1, even, odd)
-	a1, a5 = deinterleave(row2, row3, even, odd)
-	a2, a6 = deinterleave(row4, row5, even, odd)
-	a3, a7 = deinterleave(row6, row7, even, odd)
-	b0, b4 := deinterleave(a0, a1, even, odd)
-	b1, b5 := deinterleave(a2, a3, even, odd)
-	b2, b6 := deinterleave(a4, a5, even, odd)
-	b3, b7 := deinterleave(a6, a7, even, odd)
-	a0, a4 = deinterleave(b0, b1, even, odd)
-	a1, a5 = deinterleave(b2, b3, even, odd)
-	a2, a6 = deinterleave(b4, b5, even, odd)
-	a3, a7 = deinterleave(b6, b7, even, odd)
+	a0, a4 = deinterleaveLanes(row0, row1, even, odd)
+	a1, a5 = deinterleaveLanes(row2, row3, even, odd)
+	a2, a6 = deinterleaveLanes(row4, row5, even, odd)
+	a3, a7 = deinterleaveLanes(row6, row7, even, odd)
+	b0, b4 := deinterleaveLanes(a0, a1, even, odd)
+	b1, b5 := deinterleaveLanes(a2, a3, even, odd)
+	b2, b6 := deinterleaveLanes(a4, a5, even, odd)
+	b3, b7 := deinterleaveLanes(a6, a7, even, odd)
+	a0, a4 = deinterleaveLanes(b0, b1, even, odd)
+	a1, a5 = deinterleaveLanes(b2, b3, even, odd)
+	a2, a6 = deinterleaveLanes(b4, b5, even, odd)
+	a3, a7 = deinterleaveLanes(b6, b7, even, odd)
 	return a0, a1, a2, a3, a4, a5, a6, a7
 }
 
-func deinterleave(first, second archsimd.Int64x8, even, odd archsimd.Uint64x8) (evenEntries, oddEntries archsimd.Int64x8) {
+func deinterleaveLanes(first, second archsimd.Int64x8, even, odd archsimd.Uint64x8) (evenEntries, oddEntries archsimd.Int64x8) {
 	return first.ConcatPermute(second, even), first.ConcatPermute(second, odd)
 }

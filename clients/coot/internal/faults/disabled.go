@@ -19,11 +19,11 @@ type Injector struct{}
 
 func (*Injector) AddFlags(*pflag.FlagSet) {}
 
-func (*Injector) Load() error { return nil }
+func (*Injector) LoadFile() error { return nil }
 
 func (*Injector) CheckNetwork(*types.Config) error { return nil }
 
-func (*Injector) Watch(context.Context, func()) {}
+func (*Injector) WatchFile(context.Context, func()) {}
 
 func (*Injector) WrapClock(system clock.Clock) clock.Clock { return system }
 

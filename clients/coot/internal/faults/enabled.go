@@ -37,7 +37,7 @@ type faultFile struct {
 	CensorMember  *uint64      `json:"censor_member"`
 }
 
-// Injector applies the faults of --fault-file. Load must succeed before the other methods are used.
+// Injector applies the faults of --fault-file. LoadFile must succeed before the other methods are used.
 type Injector struct {
 	path    string
 	current atomic.Pointer[faultFile]
@@ -48,8 +48,8 @@ func (i *Injector) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&i.path, "fault-file", "", "JSON `file` of faults to inject")
 }
 
-// Load reads the fault file. A missing file means no fault.
-func (i *Injector) Load() error {
+// LoadFile reads the fault file. A missing file means no fault.
+func (i *Injector) LoadFile() error {
 	var loaded faultFile
 	content, err := os.ReadFile(i.path)
 	if err == nil {
@@ -70,11 +70,11 @@ func (*Injector) CheckNetwork(config *types.Config) error {
 	return nil
 }
 
-// Watch reads the file until ctx ends, and calls handleChange after each change. An unreadable file keeps the previous faults.
-func (i *Injector) Watch(ctx context.Context, handleChange func()) {
+// WatchFile reads the file until ctx ends, and calls handleChange after each change. An unreadable file keeps the previous faults.
+func (i *Injector) WatchFile(ctx context.Context, handleChange func()) {
 	for ctx.Err() == nil {
 		time.Sleep(pollInterval)
-		if previous := i.current.Load(); i.Load() == nil && !reflect.DeepEqual(previous, i.current.Load()) {
+		if previous := i.current.Load(); i.LoadFile() == nil && !reflect.DeepEqual(previous, i.current.Load()) {
 			handleChange()
 		}
 	}

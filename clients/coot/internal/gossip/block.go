@@ -34,7 +34,7 @@ func (v *Validator) ValidateOwnBlock(topic string, block *types.Block) Result {
 func (v *Validator) ValidatePushedBlock(data []byte) Result {
 	signed, err := types.ViewBlock(data)
 	if err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	return v.validateBlock(TopicPush, signed, func() *types.Block { return types.NewBlock(signed, data) })
 }
@@ -46,7 +46,7 @@ func (v *Validator) validateBlock(topic string, signed *types.SignedBlock, hashB
 		limit = MaxPushedTransfers
 	}
 	if len(signed.Body.Transfers) > limit {
-		return reject(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), limit))
+		return rejectMessage(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), limit))
 	}
 	getBlock := sync.OnceValue(hashBlock)
 	result := v.acceptHeader(topic, signed, func() types.Root { return getBlock().ActualBodyRoot })
@@ -64,10 +64,10 @@ func (v *Validator) validateBlock(topic string, signed *types.SignedBlock, hashB
 
 func (v *Validator) validateManifest(manifest *types.BlockManifest) Result {
 	if manifest.TransferCount == 0 {
-		return reject(types.Reject("GOSSIP-MANIFEST-1", types.CodeMalformedManifest, "transfer_count=0, expected at least 1"))
+		return rejectMessage(types.Reject("GOSSIP-MANIFEST-1", types.CodeMalformedManifest, "transfer_count=0, expected at least 1"))
 	}
 	if err := manifest.CheckForm(); err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	result := v.acceptHeader(TopicManifest, &manifest.Block, manifest.ComputeBodyRoot)
 	if result.Verdict == Accept {
@@ -105,10 +105,10 @@ func (h *acceptedHeader) findConflictingHeader(earlier []*acceptedHeader) (confl
 func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
 	header := &signed.Header
 	if err := v.checkBlockSlot(header.GetSlot()); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if finalized := v.chain.GetView().Finalized.Header.Position; !header.Position.IsAfter(finalized) {
-		return ignore(types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "position=%d, expected after the finalized %d", header.Position, finalized))
+		return ignoreMessage(types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "position=%d, expected after the finalized %d", header.Position, finalized))
 	}
 	accepted := acceptedHeader{signed.GetSignedHeader(), types.ComputeRoot(header), topic, false}
 	var conflicting *types.SignedBlockHeader
@@ -117,22 +117,22 @@ func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, comput
 		return err
 	}
 	if err := checkNew(v.headers.listItems()); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if err := checkViewChange(header, &v.chain.GetView().Head.Header); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if result := v.checkAgainstParent(&accepted, signed, computeBodyRoot); result.Verdict != Accept {
 		return result
 	}
 	if err := v.headers.appendIf(&accepted, checkNew); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if conflicting == nil {
 		return Result{Verdict: Accept}
 	}
 	evidence := types.Encode(&types.BlockEvidence{First: *conflicting, Second: accepted.SignedBlockHeader})
-	return Result{Verdict: Accept, Effect: func() { v.host.Submit(TopicBlockEvidence, evidence) }}
+	return Result{Verdict: Accept, Effect: func() { v.host.SubmitMessage(TopicBlockEvidence, evidence) }}
 }
 
 func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
@@ -140,7 +140,7 @@ func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.S
 	v.host.WaitForImport(parentRoot)
 	parent := v.chain.Tree.GetTreeEntry(parentRoot)
 	if parent == nil {
-		result := ignore(types.Reject("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", parentRoot))
+		result := ignoreMessage(types.Reject("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", parentRoot))
 		if !v.chain.TestFailedDescendant(signed, accepted.root) {
 			result.MissingParent = &parentRoot
 		}
@@ -149,21 +149,21 @@ func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.S
 
 	schedule := v.chain.States.GetSchedule(parentRoot)
 	if schedule == nil {
-		return ignore(types.Reject("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule of parent_root=%s is not in memory", parentRoot))
+		return ignoreMessage(types.Reject("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule of parent_root=%s is not in memory", parentRoot))
 	}
 	err := v.chain.Processor.CheckSignedHeader(&parent.Header, schedule, signed)
 	if types.GetCode(err) == types.CodeUnsupportedVersion {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if err == nil {
 		err = transition.CheckBodyForm(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()})
 	}
 	if err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	transferCount, limit := len(signed.Body.Results), schedule.GetTransferLimit(signed.Header.Position)
 	if accepted.topic == TopicManifest && transferCount > limit {
-		return reject(types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", transferCount, limit))
+		return rejectMessage(types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", transferCount, limit))
 	}
 	return Result{Verdict: Accept}
 }

@@ -22,17 +22,17 @@ func (*blockHost) HandleManifest(*types.BlockManifest) {}
 
 func (*blockHost) QueueImport(*types.Block) func() { return func() {} }
 
-func (h *blockHost) Submit(_ string, data []byte) { h.evidence = append(h.evidence, data) }
+func (h *blockHost) SubmitMessage(_ string, data []byte) { h.evidence = append(h.evidence, data) }
 
 func TestEquivocationAcrossTopicsIsEvidence(t *testing.T) {
 	network, host := testchain.New(t, 2, 1), new(blockHost)
-	validator := NewValidator(network.Open(new(memstore.Store), chain.Options{}), network.Clock, host)
+	validator := NewValidator(network.OpenChain(new(memstore.Store), chain.Options{}), network.Clock, host)
 	makeBlock := func(amount uint64) *types.Block {
-		return network.Extend(network.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{network.NewSender(0).Sign(1, amount)}}).Block
+		return network.ExtendChain(network.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{network.NewSender(0).SignTransfer(1, amount)}}).Block
 	}
 	expectAccepted := func(topic string, data []byte) {
 		t.Helper()
-		if result := validator.Validate(topic, data); result.Verdict != Accept {
+		if result := validator.ValidateMessage(topic, data); result.Verdict != Accept {
 			t.Fatalf("topic=%s: %v", topic, result.Cause)
 		} else if result.Effect != nil {
 			result.Effect()

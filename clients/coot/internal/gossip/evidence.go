@@ -28,7 +28,7 @@ func (e pooledEvidence) checkNew(earlier []pooledEvidence) error {
 func (v *Validator) validateBlockEvidence(evidence *types.BlockEvidence) Result {
 	offence, err := v.chain.Processor.GetBlockOffence(evidence)
 	if err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	return v.keepEvidence(offence, pooledEvidence{groupID: offence.GroupID, block: evidence})
 }
@@ -36,7 +36,7 @@ func (v *Validator) validateBlockEvidence(evidence *types.BlockEvidence) Result 
 func (v *Validator) validateVoteEvidence(evidence *types.VoteEvidence) Result {
 	offence, err := v.chain.Processor.GetVoteOffence(evidence)
 	if err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	return v.keepEvidence(offence, pooledEvidence{groupID: offence.GroupID, vote: evidence})
 }
@@ -51,7 +51,7 @@ func (v *Validator) keepEvidence(offence *transition.Offence, evidence pooledEvi
 		err = v.evidence.appendIf(evidence, evidence.checkNew)
 	}
 	if err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	return Result{Verdict: Accept}
 }

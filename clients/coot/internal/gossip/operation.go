@@ -27,16 +27,16 @@ type pooledOperation struct {
 // operationList is in the order of arrival.
 type operationList []*pooledOperation
 
-func (l operationList) find(root types.Root) *pooledOperation {
+func (l operationList) findOperation(root types.Root) *pooledOperation {
 	if index := slices.IndexFunc(l, func(pooled *pooledOperation) bool { return pooled.root == root }); index >= 0 {
 		return l[index]
 	}
 	return nil
 }
 
-// add replaces a copy with other approvals, or the authority's oldest operation if it has too many.
-func (l operationList) add(added *pooledOperation) operationList {
-	if existing := l.find(added.root); existing != nil {
+// addOperation replaces a copy with other approvals, or the authority's oldest operation if it has too many.
+func (l operationList) addOperation(added *pooledOperation) operationList {
+	if existing := l.findOperation(added.root); existing != nil {
 		l[slices.Index(l, existing)] = added
 		return l
 	}
@@ -94,7 +94,7 @@ func (p *operationPool) removePassed(view *chain.View, nextSlot uint64) {
 // checkNew refuses a duplicate, and more operations than an authority may send in a slot. The caller holds the lock.
 // obsolete is a pooled copy that added may replace, or nil.
 func (p *operationPool) checkNew(added, obsolete *pooledOperation, clockSlot int64) error {
-	if existing := p.pooled.find(added.root); existing != nil && existing != obsolete {
+	if existing := p.pooled.findOperation(added.root); existing != nil && existing != obsolete {
 		return types.Reject("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%s is pooled", added.root)
 	}
 	if p.countedSlot != clockSlot || p.acceptedCounts == nil {
@@ -119,7 +119,7 @@ func (p *operationPool) getUsage(memberCount int) limits.Usage {
 // findObsoleteCopy returns the pooled copy of an operation if it has other approvals and fails on the head, as after a key rotation.
 func (v *Validator) findObsoleteCopy(added *pooledOperation) *pooledOperation {
 	unlock := v.operations.lock()
-	existing := v.operations.pooled.find(added.root)
+	existing := v.operations.pooled.findOperation(added.root)
 	unlock()
 	if existing == nil || slices.Equal(existing.Approvals, added.Approvals) ||
 		v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, added.publishedSlot+1, existing.SignedOperation) == nil {
@@ -130,7 +130,7 @@ func (v *Validator) findObsoleteCopy(added *pooledOperation) *pooledOperation {
 
 func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 	if err := transition.CheckOperationForm(&signed.Operation); err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	pool, clockSlot := &v.operations, v.chain.Network.GetSlotAt(v.clock.Now())
 	added := &pooledOperation{signed, types.ComputeRoot(&signed.Operation), v.getNonNegativeSlot()}
@@ -143,11 +143,11 @@ func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 	}
 	defer pool.lock()()
 	if err := cmp.Or(err, pool.checkNew(added, obsolete, clockSlot)); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
-	pool.pooled = pool.pooled.add(added)
-	if pool.submitted.find(added.root) != nil {
-		pool.submitted = pool.submitted.add(added)
+	pool.pooled = pool.pooled.addOperation(added)
+	if pool.submitted.findOperation(added.root) != nil {
+		pool.submitted = pool.submitted.addOperation(added)
 	}
 	pool.acceptedCounts[getAuthority(&signed.Operation)]++
 	return Result{Verdict: Accept}
@@ -156,8 +156,8 @@ func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 // KeepOperation keeps a pooled operation until it is finalized, because it came over the API.
 func (v *Validator) KeepOperation(root types.Root) {
 	defer v.operations.lock()()
-	if pooled := v.operations.pooled.find(root); pooled != nil {
-		v.operations.submitted = v.operations.submitted.add(pooled)
+	if pooled := v.operations.pooled.findOperation(root); pooled != nil {
+		v.operations.submitted = v.operations.submitted.addOperation(pooled)
 	}
 }
 
@@ -176,7 +176,7 @@ func (v *Validator) TakeDueOperations() (valid []*types.SignedOperation) {
 		if v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, pooled.SignedOperation) == nil {
 			valid = append(valid, pooled.SignedOperation)
 			unlock := v.operations.lock()
-			v.operations.pooled = v.operations.pooled.add(pooled)
+			v.operations.pooled = v.operations.pooled.addOperation(pooled)
 			unlock()
 		}
 	}

@@ -20,16 +20,17 @@ type previewPool = lockedList[acceptedPreview]
 func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	preview, schedule := &signed.Preview, v.chain.GetHeadSchedule()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {
-		return reject(types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",
+		return rejectMessage(types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",
 			preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
 	}
 	clockSlot := v.chain.Network.GetSlotAt(v.clock.Now())
 	if slot := int64(min(preview.Slot, types.MaxSlot)); slot != clockSlot && slot != clockSlot+1 || preview.Slot <= schedule.Position.GetSlot() {
-		return ignore(types.Reject("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's %d",
+		return ignoreMessage(types.Reject("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's %d",
 			preview.Slot, clockSlot, schedule.Position))
 	}
 	if !slices.ContainsFunc(v.ListProposerNodes(preview.Slot), func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }) {
-		return ignore(types.Reject("GOSSIP-PREVIEW-3", types.CodeWrongProposer, "public_key=%s is not in the route of slot=%d", signed.PublicKey, preview.Slot))
+		return ignoreMessage(types.Reject("GOSSIP-PREVIEW-3", types.CodeWrongProposer,
+			"public_key=%s is not in the route of slot=%d", signed.PublicKey, preview.Slot))
 	}
 	checkNew := func(earlier []acceptedPreview) error {
 		partCount, isRepeated := len(preview.PartRoots), false
@@ -46,14 +47,14 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 		return nil
 	}
 	if err := checkNew(v.previews.listItems()); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	signingRoot := v.chain.Network.Domains.Preview.GetSigningRoot(types.ComputeRoot(preview))
 	if !edbatch.Verify(signed.PublicKey, signingRoot[:], signed.Signature) {
-		return reject(types.Reject("GOSSIP-PREVIEW-5", types.CodeBadPreview, "the signature does not verify under public_key=%s", signed.PublicKey))
+		return rejectMessage(types.Reject("GOSSIP-PREVIEW-5", types.CodeBadPreview, "the signature does not verify under public_key=%s", signed.PublicKey))
 	}
 	if err := v.previews.appendIf(acceptedPreview{preview.Slot, preview.Sequence, len(preview.PartRoots)}, checkNew); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	v.host.HandlePreview(preview)
 	return Result{Verdict: Accept}

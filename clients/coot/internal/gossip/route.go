@@ -70,10 +70,10 @@ func (v *Validator) checkRouteSlot(slot uint64) error {
 func (v *Validator) ValidateRoute(signed *types.SignedRoute) Result {
 	route, head := &signed.Route, v.chain.GetView().HeadState
 	if err := v.checkRouteSlot(route.Slot); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	if !head.GetSchedule(v.chain.Network).IsPossibleProposer(route.Slot, route.GroupID) {
-		result := ignore(types.Reject("GOSSIP-ROUTE-2", types.CodeWrongProposer, "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot))
+		result := ignoreMessage(types.Reject("GOSSIP-ROUTE-2", types.CodeWrongProposer, "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot))
 		// The head of a node that cannot follow the chain may be too old to know the proposer (FORWARD-1).
 		if v.chain.IsHalted() && route.GroupID < uint64(len(head.Groups)) {
 			v.keepRoute(signed, head.Groups[route.GroupID].PublicKey)
@@ -86,19 +86,19 @@ func (v *Validator) ValidateRoute(signed *types.SignedRoute) Result {
 func (v *Validator) keepRoute(signed *types.SignedRoute, key types.BLSKey) Result {
 	route := &signed.Route
 	if _, err := findReplaced(v.routes.listItems(), route); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	signingRoot := v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route))
 	if len(route.Nodes) == 0 || !v.chain.Processor.VerifyGroupSignature(key, signingRoot, signed.Signature) {
 		err := types.Reject("GOSSIP-ROUTE-4", types.CodeBadRoute, "the route of group=%d has %d nodes, expected a node and a valid signature",
 			route.GroupID, len(route.Nodes))
 		if len(route.Nodes) > 0 && route.GroupID >= uint64(len(v.chain.GetView().FinalizedState.Groups)) {
-			return ignore(err)
+			return ignoreMessage(err)
 		}
-		return reject(err)
+		return rejectMessage(err)
 	}
 	if err := v.routes.addRoute(signed); err != nil {
-		return ignore(err)
+		return ignoreMessage(err)
 	}
 	v.host.HandleRoute(route)
 	return Result{Verdict: Accept}

@@ -11,7 +11,7 @@ import (
 
 func TestOneEquivocationIsAcceptedForEachProposerAndSlot(t *testing.T) {
 	network := testchain.New(t, 1, 16, testchain.UseVersion3)
-	blockChain := network.Open(new(memstore.Store), chain.Options{})
+	blockChain := network.OpenChain(new(memstore.Store), chain.Options{})
 	validator := NewValidator(blockChain, network.Clock, idleHost{})
 	expectVerdict := func(block *testchain.Tip, expected Verdict, isEvidence bool) {
 		t.Helper()
@@ -22,17 +22,17 @@ func TestOneEquivocationIsAcceptedForEachProposerAndSlot(t *testing.T) {
 	tip := network.ExtendCertified(network.Genesis)
 	for number := range 4 {
 		expectVerdict(tip, Accept, false)
-		network.Import(blockChain, tip)
+		network.ImportBlocks(blockChain, tip)
 		parent := tip
 		tip = network.ExtendSegment(parent)
-		if twin := network.ExtendSegment(parent, network.NewSender(0).Sign(0, 1)); number == 3 {
+		if twin := network.ExtendSegment(parent, network.NewSender(0).SignTransfer(0, 1)); number == 3 {
 			expectVerdict(tip, Accept, false)
 			expectVerdict(twin, Accept, true)
 		}
 	}
-	network.Import(blockChain, tip)
+	network.ImportBlocks(blockChain, tip)
 	expectVerdict(network.ExtendSegment(tip), Accept, false)
-	expectVerdict(network.ExtendSegment(tip, network.NewSender(0).Sign(0, 1)), Ignore, false)
+	expectVerdict(network.ExtendSegment(tip, network.NewSender(0).SignTransfer(0, 1)), Ignore, false)
 }
 
 type idleHost struct{ Host }

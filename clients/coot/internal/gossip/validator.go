@@ -56,9 +56,9 @@ type Result struct {
 	MissingParent *types.Root
 }
 
-func reject(cause error) Result { return Result{Verdict: Reject, Cause: cause} }
+func rejectMessage(cause error) Result { return Result{Verdict: Reject, Cause: cause} }
 
-func ignore(cause error) Result { return Result{Verdict: Ignore, Cause: cause} }
+func ignoreMessage(cause error) Result { return Result{Verdict: Ignore, Cause: cause} }
 
 // Host is what the validator needs from the node. It is called without any of the validator's locks.
 type Host interface {
@@ -70,8 +70,8 @@ type Host interface {
 	HandleManifest(manifest *types.BlockManifest)
 	HandlePreview(preview *types.Preview)
 	HandleRoute(*types.Route)
-	// Submit validates and publishes a message that this node has made.
-	Submit(topic string, data []byte)
+	// SubmitMessage validates and publishes a message that this node has made.
+	SubmitMessage(topic string, data []byte)
 }
 
 // Validator is safe for concurrent use. Each pool has its own lock, under which nothing else is called.
@@ -108,18 +108,18 @@ func (v *Validator) checkBlockSlot(slot uint64) error {
 func validateDecoded[T any](data []byte, validate func(*T) Result) Result {
 	message, err := types.Decode[T](data)
 	if err != nil {
-		return reject(err)
+		return rejectMessage(err)
 	}
 	return validate(message)
 }
 
-// Validate applies the checks of the topic with that name.
-func (v *Validator) Validate(topic string, data []byte) Result {
+// ValidateMessage applies the checks of the topic with that name.
+func (v *Validator) ValidateMessage(topic string, data []byte) Result {
 	switch topic {
 	case TopicBlock:
 		signed, err := types.ViewBlock(data)
 		if err != nil {
-			return reject(err)
+			return rejectMessage(err)
 		}
 		return v.validateBlock(topic, signed, func() *types.Block { return types.NewBlock(signed, data) })
 	case TopicManifest:
@@ -135,7 +135,7 @@ func (v *Validator) Validate(topic string, data []byte) Result {
 	case TopicVoteEvidence:
 		return validateDecoded(data, v.validateVoteEvidence)
 	}
-	return ignore(fmt.Errorf("topic=%q does not exist", topic))
+	return ignoreMessage(fmt.Errorf("topic=%q does not exist", topic))
 }
 
 // getNonNegativeSlot returns max(clock_slot, 0).
@@ -143,8 +143,8 @@ func (v *Validator) getNonNegativeSlot() uint64 {
 	return v.chain.Network.GetNonNegativeSlot(v.clock.Now())
 }
 
-// Expire forgets what the clock or the chain has made obsolete. Call it in each slot and on each change of the chain.
-func (v *Validator) Expire() {
+// ExpireMessages forgets what the clock or the chain has made obsolete. Call it in each slot and on each change of the chain.
+func (v *Validator) ExpireMessages() {
 	view := v.chain.GetView()
 	v.headers.removeIf(func(accepted *acceptedHeader) bool {
 		slot := accepted.Header.GetSlot()

@@ -18,7 +18,7 @@ type testChain struct {
 
 func TestDetachedGroupsAreAbsentWithoutABlock(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	opened := network.Open(new(memstore.Store), chain.Options{})
+	opened := network.OpenChain(new(memstore.Store), chain.Options{})
 	pool := New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: network.Verifier, Clock: network.Clock, Random: rand.New(rand.NewPCG(1, 2))})
 	advanceSlots := func(slotCount int) {
 		for range slotCount {

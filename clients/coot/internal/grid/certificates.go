@@ -67,7 +67,7 @@ func (p *Pool) addCertificate(current *round, received *message) {
 // adoptCertificate spreads a verified certificate and delivers it to the chain (GRID-CERT-1).
 func (p *Pool) adoptCertificate(current *round, verified *term, isFromOwnLink bool) {
 	isFirst := current.completeness == uncertified
-	current.certificate, current.completeness = verified.encode(&current.data), current.classifyCertificate(verified.commit.bits)
+	current.certificate, current.completeness = verified.toPointCertificate(&current.data), current.classifyCertificate(verified.commit.bits)
 
 	lacksCertificate := func(receiver *link) bool { return current.exchanges[receiver.Key].received < current.completeness }
 	isRequired := func(receiver *link) bool {
@@ -83,7 +83,7 @@ func (p *Pool) adoptCertificate(current *round, verified *term, isFromOwnLink bo
 	})
 	p.sendFrame(append(sampled, required...), KindCertificate, current.certificate)
 
-	delivery := DeliverCertificate{Certificate: verified.compress(&current.data), Committee: current.committee}
+	delivery := DeliverCertificate{Certificate: verified.compressCertificate(&current.data), Committee: current.committee}
 	if votes := current.listOwnVotes(); isFirst && len(votes) > 0 {
 		delivery.Latency = p.getTime() - votes[0].receivedAt
 	}

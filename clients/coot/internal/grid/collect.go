@@ -143,7 +143,7 @@ func (p *Pool) CollectForBlock(data *types.VoteData) *types.Certificate {
 	if current.classifyCertificate(sum.commit.bits) > current.completeness {
 		p.adoptCertificate(current, sum, false)
 	}
-	certificate := sum.compress(data)
+	certificate := sum.compressCertificate(data)
 	p.options.Verifier.NoteCertificate(certificate)
 	return certificate
 }

@@ -60,5 +60,5 @@ func doubleSignatures(votes *types.PointCertificate) *types.PointCertificate {
 	doubled := decodeTerm(votes, Origin{})
 	doubled.commit.signature.Add(&doubled.commit.signature)
 	doubled.plain.signature.Add(&doubled.plain.signature)
-	return doubled.encode(&votes.Data)
+	return doubled.toPointCertificate(&votes.Data)
 }

@@ -71,7 +71,7 @@ func (p *Pool) sumOwnVotes(current *round) *term {
 }
 
 func (p *Pool) sendSum(links []types.EdKey, current *round, member uint64, sum *term) {
-	p.sendFrame(links, KindSum, &types.MemberSum{Member: member, Votes: *sum.encode(&current.data)})
+	p.sendFrame(links, KindSum, &types.MemberSum{Member: member, Votes: *sum.toPointCertificate(&current.data)})
 }
 
 // sendOwnSum sends the verified sum of the own votes, if any is valid.
@@ -99,7 +99,7 @@ func (p *Pool) flushVotes(current *round) (deadline time.Duration) {
 	flush.count++
 	flush.lastAt = now
 	collectors := p.selectLinks(func(receiver *link) bool { return !p.isOwn(receiver.Origin) && receiver.isCollector(current) })
-	p.sendFrame(collectors, kind, &types.MemberSum{Member: p.options.Member, Votes: *sum.encode(&current.data)})
+	p.sendFrame(collectors, kind, &types.MemberSum{Member: p.options.Member, Votes: *sum.toPointCertificate(&current.data)})
 	current.addClaim(sum, p.options.Member, claimSource{})
 	p.collectClaims(current)
 	return p.computeFlushTime(current) // The collection may have found this sum invalid.
@@ -223,7 +223,7 @@ func (p *Pool) answerSumRequest(current *round, key types.EdKey) {
 	sum, requester := p.sumOwnVotes(current), []types.EdKey{key}
 	actionCount := len(p.actions)
 	if sum != nil {
-		p.actions = append(p.actions, SendFrame{requester, KindSum, &types.MemberSum{Member: p.options.Member, Votes: *sum.encode(&current.data)}, true})
+		p.actions = append(p.actions, SendFrame{requester, KindSum, &types.MemberSum{Member: p.options.Member, Votes: *sum.toPointCertificate(&current.data)}, true})
 	}
 	for _, kept := range current.votes {
 		if !kept.isOwn && slices.ContainsFunc(kept.origins, Origin.IsSigner) {

@@ -35,7 +35,7 @@ type message struct {
 	votes       *types.PointCertificate
 }
 
-func (m *message) decode(payload []byte) error {
+func (m *message) decodePayload(payload []byte) error {
 	switch m.kind {
 	case KindVote:
 		m.vote = new(types.PointVote)
@@ -77,7 +77,7 @@ func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	case KindUnverifiedSum:
 		received.kind, received.isUnvouched = KindSum, true
 	}
-	if err := received.decode(payload); err != nil {
+	if err := received.decodePayload(payload); err != nil {
 		return p.reportViolation(sender.Origin, err)
 	}
 	if position := received.data.GetPosition(); received.isUnvouched && (p.isOwn(sender.Origin) || position.IsInitial()) {

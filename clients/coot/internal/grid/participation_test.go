@@ -14,7 +14,7 @@ import (
 
 func TestPendingGroupIsAbsentAfterTwoObservationsOfItsCommittee(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	opened := network.Open(new(memstore.Store), chain.Options{})
+	opened := network.OpenChain(new(memstore.Store), chain.Options{})
 	pool := New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: network.Verifier, Clock: network.Clock})
 	head, added := opened.GetView().HeadState, types.SetEntry{GroupID: 4, Member: 1, Stake: 3}
 	earlier := head.Committee
@@ -40,12 +40,12 @@ func TestPendingGroupIsAbsentAfterTwoObservationsOfItsCommittee(t *testing.T) {
 
 func TestNewHeadsInAStallCauseNoFurtherPolls(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	opened, tip := network.Open(new(memstore.Store), chain.Options{}), network.Genesis
+	opened, tip := network.OpenChain(new(memstore.Store), chain.Options{}), network.Genesis
 	pool := New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: network.Verifier, Clock: network.Clock, Random: rand.New(rand.NewPCG(1, 2))})
 	var pollSlots []int64
 	for slot := range uint64(10) {
-		tip = network.Extend(tip, slot+1, types.BlockBody{})
-		network.Import(opened, tip)
+		tip = network.ExtendChain(tip, slot+1, types.BlockBody{})
+		network.ImportBlocks(opened, tip)
 		network.Clock.Set(network.GetSlotStart(int64(slot + 2)))
 		pool.HandleSlot(true)
 		pollSlots = append(pollSlots, pool.participation.pollSlot)

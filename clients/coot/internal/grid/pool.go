@@ -249,7 +249,7 @@ func (p *Pool) HandleImport(data *types.VoteData) {
 	}
 	// Only the newest proof waits in the chain, so a node that stays a block behind would finalize nothing (SEGMENT-FINAL-1).
 	if finalize := p.findRound(new(data.GetFinalizeData())); finalize != nil && finalize.certificate != nil {
-		p.actions = append(p.actions, DeliverCertificate{Certificate: decodeTerm(finalize.certificate, Origin{}).compress(&finalize.data),
+		p.actions = append(p.actions, DeliverCertificate{Certificate: decodeTerm(finalize.certificate, Origin{}).compressCertificate(&finalize.data),
 			Committee: finalize.committee})
 	}
 	p.HandleTimer()

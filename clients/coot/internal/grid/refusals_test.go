@@ -22,7 +22,7 @@ type sumFixture struct {
 
 func newSumFixture(t *testing.T) *sumFixture {
 	f := &sumFixture{Network: testchain.New(t, 1, 1, testchain.UseVersion3), t: t}
-	opened := f.Open(new(memstore.Store), chain.Options{})
+	opened := f.OpenChain(new(memstore.Store), chain.Options{})
 	f.pool = New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: f.Verifier, Clock: f.Clock, Random: rand.New(rand.NewPCG(1, 2))})
 	for index, member := range []uint64{0, 1, 2, 3, 1} {
 		f.links = append(f.links, Origin{Key: types.EdKey{byte(1 + index)}, Member: member})
@@ -33,7 +33,7 @@ func newSumFixture(t *testing.T) *sumFixture {
 
 // startSlot returns the vote data of a slot's initial segment and of the next.
 func (f *sumFixture) startSlot(slot uint64) (initial, second types.VoteData) {
-	first := f.Extend(f.Genesis, slot, types.BlockBody{})
+	first := f.ExtendChain(f.Genesis, slot, types.BlockBody{})
 	next := f.ExtendSegment(first)
 	f.pool.HandleSlot(false)
 	initial, second = first.State.GetVoteData(first.Root), next.State.GetVoteData(next.Root)
@@ -46,7 +46,7 @@ func (f *sumFixture) startSlot(slot uint64) (initial, second types.VoteData) {
 func (f *sumFixture) signVotes(data types.VoteData, member, signerID uint64) types.PointCertificate {
 	signature, _ := bls.ParseSignature(f.SignCertificate(data, signerID).Commit.Signature)
 	certificate := f.SignCertificate(data, member)
-	return *(&term{commit: aggregate{certificate.Commit.Bits, signature}, plain: aggregate{bits: certificate.Plain.Bits}}).encode(&data)
+	return *(&term{commit: aggregate{certificate.Commit.Bits, signature}, plain: aggregate{bits: certificate.Plain.Bits}}).toPointCertificate(&data)
 }
 
 func (f *sumFixture) receiveSum(kind uint8, data types.VoteData, member, signerID uint64) {

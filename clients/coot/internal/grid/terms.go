@@ -36,7 +36,7 @@ func decodeTerm(votes *types.PointCertificate, origin Origin) *term {
 	}
 }
 
-func (t *term) encode(data *types.VoteData) *types.PointCertificate {
+func (t *term) toPointCertificate(data *types.VoteData) *types.PointCertificate {
 	return &types.PointCertificate{
 		Data:   *data,
 		Commit: types.PointAggregate{Bits: t.commit.bits, Signature: t.commit.signature.EncodePoint()},
@@ -44,7 +44,7 @@ func (t *term) encode(data *types.VoteData) *types.PointCertificate {
 	}
 }
 
-func (t *term) compress(data *types.VoteData) *types.Certificate {
+func (t *term) compressCertificate(data *types.VoteData) *types.Certificate {
 	return &types.Certificate{
 		Data:   *data,
 		Commit: types.Aggregate{Bits: t.commit.bits, Signature: t.commit.signature.Bytes()},

@@ -113,8 +113,8 @@ func (t *Table) ListClocks(receiver Source) (clocks []types.GroupClock) {
 	return clocks[:min(len(clocks), maxFrameClocks)]
 }
 
-// Survey sums the stakes of the current and of the late groups (SERVE-13).
-func (t *Table) Survey(committee *state.Committee) *types.ClockSurvey {
+// SurveyClocks sums the stakes of the current and of the late groups (SERVE-13).
+func (t *Table) SurveyClocks(committee *state.Committee) *types.ClockSurvey {
 	survey, clockSlot := &types.ClockSurvey{TotalStake: committee.GetTotalStake()}, t.config.GetSlotAt(t.clock.Now())
 	for groupID, slot := range t.findHighestSlots(ForeignLink) {
 		index, isActive := state.FindEntry(committee.Active, groupID)

@@ -29,7 +29,7 @@ func (readyHandler) IsReady() bool { return true }
 // newManager returns that of a ready node of member 0.
 func newManager(t *testing.T, network *testchain.Network) *Manager {
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
-		Chain: network.Open(new(memstore.Store), chain.Options{}), Clock: network.Clock, Logger: slog.New(slog.DiscardHandler),
+		Chain: network.OpenChain(new(memstore.Store), chain.Options{}), Clock: network.Clock, Logger: slog.New(slog.DiscardHandler),
 		PrivateKey: ed25519.PrivateKey(testchain.GetKey(1)), DirectAddress: "127.0.0.1:0", IsBlocked: func(types.EdKey) bool { return false },
 		ReadCredentials: func() ([]types.SignedCredential, error) { return make([]types.SignedCredential, 1), nil },
 	})

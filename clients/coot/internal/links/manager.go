@@ -27,7 +27,7 @@ const (
 	minRestrictingBans = 2
 )
 
-// Handler is told about links. Its methods must not wait for I/O. They may call Send, Ban and ReportSilence.
+// Handler is told about links. Its methods must not wait for I/O. They may call Send, BanLink and ReportSilence.
 type Handler interface {
 	IsReady() bool
 	HandleLinkState(origin grid.Origin, collectorPeriod uint64)
@@ -129,8 +129,8 @@ func (m *Manager) Send(key types.EdKey, frame wire.Frame) {
 	}
 }
 
-// Ban closes a link and refuses its key.
-func (m *Manager) Ban(origin grid.Origin, cause error) {
+// BanLink closes a link and refuses its key.
+func (m *Manager) BanLink(origin grid.Origin, cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.identity.Logger.Warn("banning a link (GRID-BAN-1)", "key", origin.Key, "member", origin.Member, "error", cause)
@@ -183,7 +183,7 @@ func (m *Manager) runConnection(current connection, linkState []byte) (err error
 		err = m.readFrame(current, origin)
 	}
 	if errors.Is(err, wire.ErrInvalid) {
-		m.Ban(origin, err)
+		m.BanLink(origin, err)
 		current.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeProtocolViolation, err.Error()))
 	}
 	m.closeConnection(current, origin, err)

@@ -112,7 +112,7 @@ func (s *Store) FreeBlocks([]uint64, func(types.Root, uint64) bool) {}
 
 func (s *Store) PruneBlocks(uint64) {}
 
-func (s *Store) Maintain() {}
+func (s *Store) MaintainFiles() {}
 
 func (s *Store) SyncSnapshots() {}
 

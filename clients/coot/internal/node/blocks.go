@@ -47,7 +47,7 @@ func (n *core) IsArriving(root types.Root) bool {
 // ImportBlock implements syncer.Host.
 func (n *core) ImportBlock(block *types.Block) error {
 	defer n.imports.startImport(block)()
-	return n.chain.Import(block)
+	return n.chain.ImportBlock(block)
 }
 
 // HandleManifest implements gossip.Host.
@@ -125,7 +125,7 @@ func (n *core) QueueImport(block *types.Block) func() {
 		if n.chain.IsKnown(block.Root) {
 			return
 		}
-		if err := n.chain.Import(block); err != nil {
+		if err := n.chain.ImportBlock(block); err != nil {
 			n.logger.Debug("a gossiped block was not imported", "slot", block.Header.GetSlot(), "error", err)
 		}
 	}
@@ -174,7 +174,7 @@ func (n *core) reportEquivocation(signed types.SignedBlockHeader) {
 	for _, other := range append(n.chain.Tree.ListEntriesAt(header.Position), n.chain.Failures.ListFailedAt(header.Position)...) {
 		if other.Header != *header && other.Header.Proposer == header.Proposer {
 			evidence := &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature}, Second: signed}
-			n.StartJob(func() { n.Submit(gossip.TopicBlockEvidence, types.Encode(evidence)) })
+			n.StartJob(func() { n.SubmitMessage(gossip.TopicBlockEvidence, types.Encode(evidence)) })
 			return
 		}
 	}

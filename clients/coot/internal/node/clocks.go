@@ -18,7 +18,7 @@ func (n *core) HandleSignerClock(key types.EdKey, reported types.GroupClock) {
 
 // SurveyClocks implements signerport.Node.
 func (n *core) SurveyClocks(committee *state.Committee) *types.ClockSurvey {
-	return n.groupClocks.Survey(committee)
+	return n.groupClocks.SurveyClocks(committee)
 }
 
 func (n *core) handleGroupClocks(origin grid.Origin, payload []byte) {

@@ -55,12 +55,12 @@ func TestReachabilityIsSentWhenItChanges(t *testing.T) {
 	signer := f.attachSigner(0)
 	for slotCount, expected := range [][]types.Reachability{nil, nil, {{IsDialable: false}}, nil, {{IsDialable: true}}} {
 		f.hasOnlyDialledLinks = slotCount < 4
-		f.core.syncer.Tick()
+		f.core.syncer.HandleTick()
 		f.core.signers.Step()
 		actual := takeMessages[types.Reachability](&signer.frameLog, direct.KindReachability)
 		if !slices.EqualFunc(actual, expected, func(left *types.Reachability, right types.Reachability) bool { return *left == right }) {
 			t.Errorf("SERVE-14: frames=%v after %d slots, expected %v", actual, slotCount, expected)
 		}
-		f.clock.advance(f.GetDuration(timing.Slot))
+		f.clock.advanceTime(f.GetDuration(timing.Slot))
 	}
 }

@@ -39,15 +39,15 @@ const (
 	maxTickInterval     = 2 * time.Second
 )
 
-// environment is a core's ports, files and goroutines. Only Request and SaveDivergence may wait for I/O.
+// environment is a core's ports, files and goroutines. Only SendRequest and SaveDivergence may wait for I/O.
 type environment interface {
 	// HasBootNodes and HasAddressBook report whether the node has anyone to sync from.
 	HasBootNodes() bool
 	HasAddressBook() bool
 	ListStatuses() []wire.PeerStatus
 	ListSilentStatuses() []wire.PeerStatus
-	Request(ctx context.Context, request *wire.Request) error
-	Publish(topic string, data []byte) error
+	SendRequest(ctx context.Context, request *wire.Request) error
+	PublishMessage(topic string, data []byte) error
 	SetSubscribed(isSubscribed bool) error
 	BroadcastStatus()
 	SendStatusToNextPeer()
@@ -219,7 +219,7 @@ func (n *core) listTasks() []task {
 		{n.signers.Signal, n.signers.Step},
 		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {
-			wait, err := n.syncer.Backfill(n.ctx)
+			wait, err := n.syncer.StepBackfill(n.ctx)
 			if err != nil {
 				n.Exit(err)
 			}
@@ -233,7 +233,7 @@ func (n *core) runTick() time.Duration {
 	now, tickDuration := n.clock.Now(), n.network.GetDuration(timing.TickInterval)+time.Microsecond
 	slot := n.network.GetSlotAt(now)
 	offset := now.Sub(n.network.GetSlotStart(slot))
-	n.syncer.Tick()
+	n.syncer.HandleTick()
 	if !n.IsReady() || !n.pool.IsStreaming() {
 		n.notStreamingAt.Store(int64(n.clock.Elapsed()))
 	}
@@ -275,9 +275,9 @@ func (n *core) isSteadilyStreaming() bool {
 
 // runMaintenance runs once in each slot.
 func (n *core) runMaintenance() time.Duration {
-	n.validator.Expire()
+	n.validator.ExpireMessages()
 	n.expirePush()
-	n.pool.Maintain()
+	n.pool.DropObsolete()
 	n.chain.RetryDivergence()
 	if n.IsReady() {
 		for _, signed := range n.validator.TakeDueOperations() {

@@ -31,7 +31,7 @@ func (n *core) maintainDisk() time.Duration {
 		return remaining
 	}
 	n.diskCycle = cycle
-	n.pool.Compact()
-	n.chainOptions.Store.Maintain()
+	n.pool.CompactLog()
+	n.chainOptions.Store.MaintainFiles()
 	return 0
 }

@@ -92,7 +92,7 @@ func (e *simulatedEnvironment) ListSilentStatuses() (silent []wire.PeerStatus) {
 	return silent
 }
 
-func (e *simulatedEnvironment) Publish(topic string, data []byte) error {
+func (e *simulatedEnvironment) PublishMessage(topic string, data []byte) error {
 	e.host.Publish(topic, data)
 	return nil
 }
@@ -112,7 +112,7 @@ func (e *simulatedEnvironment) sendStatus(peer int) {
 		e.host.SendSynced(peer)
 	}
 	e.host.SendStatus(peer, types.Encode(status))
-	if certificate := e.core.EncodeLooseCertificate(); certificate != nil {
+	if certificate := e.core.EncodeUnincludedCertificate(); certificate != nil {
 		e.host.SendCertificate(peer, certificate)
 	}
 }
@@ -138,7 +138,7 @@ func (e *simulatedEnvironment) CompleteStatuses(headRoot types.Root) {
 	}
 }
 
-func (e *simulatedEnvironment) Request(_ context.Context, request *wire.Request) (err error) {
+func (e *simulatedEnvironment) SendRequest(_ context.Context, request *wire.Request) (err error) {
 	var frames []simulation.Frame
 	peer, answered := e.findPeer(request.Peer), limits.NewSignal()
 	e.host.SendRequest(peer, simulation.Frame{Kind: request.Kind, Payload: request.Payload}, func(received []simulation.Frame, requestErr error) {

@@ -27,7 +27,7 @@ func (l *genesisLoader) readOrigin(chainStore chain.Store, injector *faults.Inje
 		if err != nil {
 			return nil, nil, err
 		}
-		origin, l.cached = chain.Initialize(chainStore, computed.Config, &computed.Header, computed.State), weak.Make(computed.State)
+		origin, l.cached = chain.InitializeStore(chainStore, computed.Config, &computed.Header, computed.State), weak.Make(computed.State)
 	}
 	if root := types.ComputeRoot(&origin.Header); root != l.networkFile.GenesisRoot {
 		return nil, nil, fmt.Errorf("NODE-GENESIS-1: the store has genesis_root=%s, expected the pinned %s", root, l.networkFile.GenesisRoot)

@@ -21,8 +21,8 @@ func (peerlessEnvironment) BroadcastStatus() {}
 
 func newTestCore(t *testing.T, network *testchain.Network, chainStore chain.Store) *core {
 	injector := new(faults.Injector)
-	network.Open(chainStore, chain.Options{})
-	if err := injector.Load(); err != nil {
+	network.OpenChain(chainStore, chain.Options{})
+	if err := injector.LoadFile(); err != nil {
 		t.Fatal(err)
 	}
 	created, err := newCore(coreOptions{
@@ -41,7 +41,7 @@ func TestBurstOfSmallBlocksIsImported(t *testing.T) {
 	target, tip := newTestCore(t, network, new(memstore.Store)), network.Genesis
 	var imports []func()
 	for range 4 * maxQueuedImports {
-		tip = network.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{})
+		tip = network.ExtendChain(tip, tip.Header.GetSlot()+1, types.BlockBody{})
 		imports = append(imports, target.QueueImport(tip.Block))
 	}
 	for _, runImport := range imports {
@@ -60,11 +60,11 @@ func TestBurstOfSmallBlocksIsImported(t *testing.T) {
 
 func TestEvidenceOfAnUnfinalizedBlockIsPooled(t *testing.T) {
 	network, disk := testchain.New(t, 4, 1), new(memstore.Store)
-	first := network.Extend(network.Genesis, 1, types.BlockBody{})
-	second := network.Extend(network.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{network.NewSender(0).Sign(1, 1)}})
+	first := network.ExtendChain(network.Genesis, 1, types.BlockBody{})
+	second := network.ExtendChain(network.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{network.NewSender(0).SignTransfer(1, 1)}})
 	evidence := []types.BlockEvidence{{First: first.GetSignedHeader(), Second: second.GetSignedHeader()}}
 	importer := newTestCore(t, network, disk)
-	network.Import(importer.chain, first, network.Extend(first, 2, types.BlockBody{BlockEvidence: evidence}))
+	network.ImportBlocks(importer.chain, first, network.ExtendChain(first, 2, types.BlockBody{BlockEvidence: evidence}))
 	for name, target := range map[string]*core{"import": importer, "restart": newTestCore(t, network, disk)} {
 		if pooled := target.validator.GetBlockCandidates(3).BlockEvidence; !slices.Equal(pooled, evidence) {
 			t.Errorf("FC-BUILD-3: evidence_count=%d after the %s, expected the block's", len(pooled), name)

@@ -7,7 +7,7 @@ import (
 )
 
 func (n *node) startLoops() {
-	go n.options.Faults.Watch(n.ctx, func() {
+	go n.options.Faults.WatchFile(n.ctx, func() {
 		n.CheckConnections()
 		n.core.forwarder.CloseConnections(n.options.Faults.IsBlocked)
 	})

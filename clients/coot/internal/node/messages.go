@@ -65,24 +65,24 @@ func (n *core) HandleBackingChange() {
 	n.syncer.Signal.Notify()
 }
 
-func (n *core) HandleLooseCertificate(sender types.EdKey, payload []byte) error {
+func (n *core) HandleUnincludedCertificate(sender types.EdKey, payload []byte) error {
 	certificate, err := wire.Decode[types.Certificate](payload)
 	if err != nil {
 		return err
 	}
-	return n.syncer.HandleLooseCertificate(sender, certificate)
+	return n.syncer.HandleUnincludedCertificate(sender, certificate)
 }
 
-// EncodeLooseCertificate spreads a certificate that no block has included in time, because signers may be locked on it (NET-STATUS-3).
-func (n *core) EncodeLooseCertificate() []byte {
-	if loose := n.chain.GetView().GetLooseCertificate(); loose != nil && n.network.IsOlderThan(loose.Data.GetSlot(), 1, n.clock.Now()) {
-		return types.Encode(loose.Certificate)
+// EncodeUnincludedCertificate spreads a certificate that no block has included in time, because signers may be locked on it (NET-STATUS-3).
+func (n *core) EncodeUnincludedCertificate() []byte {
+	if unincluded := n.chain.GetView().GetUnincludedCertificate(); unincluded != nil && n.network.IsOlderThan(unincluded.Data.GetSlot(), 1, n.clock.Now()) {
+		return types.Encode(unincluded.Certificate)
 	}
 	return nil
 }
 
 func (n *core) publishMessage(topic string, data []byte) {
-	if err := n.Publish(topic, data); err != nil && n.ctx.Err() == nil {
+	if err := n.PublishMessage(topic, data); err != nil && n.ctx.Err() == nil {
 		n.logger.Warn("cannot publish", "topic", topic, "error", err)
 	}
 }
@@ -108,7 +108,7 @@ func (n *core) Serve(kind uint8, payload []byte, send wire.Send) error {
 }
 
 func (n *core) ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result {
-	result := n.validator.Validate(topic, data)
+	result := n.validator.ValidateMessage(topic, data)
 	n.CountGossip(topic, result.Verdict.String())
 	if result.MissingParent != nil {
 		n.syncer.NoteMissingParent(sender, *result.MissingParent)
@@ -137,14 +137,14 @@ func (n *core) finishSubmission(topic string, data []byte, result gossip.Result)
 	}
 }
 
-func (n *core) Submit(topic string, data []byte) {
-	n.finishSubmission(topic, data, n.validator.Validate(topic, data))
+func (n *core) SubmitMessage(topic string, data []byte) {
+	n.finishSubmission(topic, data, n.validator.ValidateMessage(topic, data))
 }
 
-func (n *core) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
+func (n *core) SubmitRoute(encoded []byte) { n.SubmitMessage(gossip.TopicRoute, encoded) }
 
 func (n *core) submitOperation(encoded []byte, root types.Root) error {
-	result := n.validator.Validate(gossip.TopicOperation, encoded)
+	result := n.validator.ValidateMessage(gossip.TopicOperation, encoded)
 	n.finishSubmission(gossip.TopicOperation, encoded, result)
 	if result.Cause != nil && types.GetCode(result.Cause) != types.CodeDuplicate {
 		return result.Cause
@@ -159,7 +159,7 @@ func (n *core) requestRoutes() {
 	if len(peers) == 0 {
 		return
 	}
-	_ = n.Request(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestRoutes}, Peer: peers[0].Key, HandleData: func(payload []byte) error {
+	_ = n.SendRequest(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestRoutes}, Peer: peers[0].Key, HandleData: func(payload []byte) error {
 		signed, err := wire.Decode[types.SignedRoute](payload)
 		if err != nil {
 			return err

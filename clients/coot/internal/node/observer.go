@@ -47,7 +47,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 			n.BroadcastStatus()
 		}
 		n.scheduleHeadAnnouncement(view.Head)
-		n.validator.Expire()
+		n.validator.ExpireMessages()
 		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}
 	n.proposer.signal.Notify()

@@ -12,7 +12,7 @@ import (
 func (n *core) RequestTime(peer types.EdKey, finish func(*types.Time)) {
 	n.StartJob(func() {
 		var answer *types.Time
-		err := n.Request(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestTime}, Peer: peer, HandleData: func(payload []byte) (err error) {
+		err := n.SendRequest(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestTime}, Peer: peer, HandleData: func(payload []byte) (err error) {
 			answer, err = wire.Decode[types.Time](payload)
 			return cmp.Or(err, wire.ErrStop)
 		}})

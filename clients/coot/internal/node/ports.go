@@ -21,11 +21,13 @@ func (n *node) ListStatuses() []wire.PeerStatus { return n.peers.ListStatuses() 
 
 func (n *node) ListSilentStatuses() []wire.PeerStatus { return n.peers.ListSilentStatuses() }
 
-func (n *node) Request(ctx context.Context, request *wire.Request) error {
-	return n.peers.Request(ctx, request)
+func (n *node) SendRequest(ctx context.Context, request *wire.Request) error {
+	return n.peers.SendRequest(ctx, request)
 }
 
-func (n *node) Publish(topic string, data []byte) error { return n.peers.Publish(topic, data) }
+func (n *node) PublishMessage(topic string, data []byte) error {
+	return n.peers.PublishMessage(topic, data)
+}
 
 func (n *node) SetSubscribed(isSubscribed bool) error { return n.peers.SetSubscribed(isSubscribed) }
 
@@ -41,7 +43,7 @@ func (n *node) ListLinks() []grid.Origin { return n.links.ListLinks() }
 
 func (n *node) HasOnlyDialledLinks() bool { return n.links.HasOnlyDialledLinks() }
 
-func (n *node) BanLink(origin grid.Origin, cause error) { n.links.Ban(origin, cause) }
+func (n *node) BanLink(origin grid.Origin, cause error) { n.links.BanLink(origin, cause) }
 
 func (n *node) ReportSilentLink(key types.EdKey) { n.links.ReportSilence(key) }
 

@@ -18,9 +18,9 @@ func TestBuilderPushesToTheLinksThatAnswerAndRepairsOnce(t *testing.T) {
 	var probe *types.Ping
 	buildSegment := func() {
 		transfers := signTransfers(sender, 1)
-		f.submit(transfers)
-		f.deliver(f.Certify(tip))
-		signer.request(newSegmentRequest(tip, 0, 100))
+		f.submitTransfers(transfers)
+		f.deliverCertificate(f.CertifyBlock(tip))
+		signer.requestProposal(newSegmentRequest(tip, 0, 100))
 		tip = f.ExtendSegment(tip, transfers...)
 		for _, link := range f.links {
 			pings := takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing)
@@ -33,7 +33,7 @@ func TestBuilderPushesToTheLinksThatAnswerAndRepairsOnce(t *testing.T) {
 	}
 	answerProbe := func(linkIndices ...int) {
 		for _, index := range linkIndices {
-			f.clock.advance(time.Millisecond)
+			f.clock.advanceTime(time.Millisecond)
 			f.core.HandleLinkFrame(f.links[index], direct.KindPingAnswer, types.Encode(probe))
 		}
 	}
@@ -64,7 +64,7 @@ func TestBuilderPushesToTheLinksThatAnswerAndRepairsOnce(t *testing.T) {
 	expectPushes("by the previous probe", 1, 0, 1, 1, 1, 0, 1, 1, 0, 1)
 	answerProbe(1, 2, 3, 7, 9)
 	jobs := f.deferredJobs
-	f.clock.advance(60 * time.Millisecond)
+	f.clock.advanceTime(60 * time.Millisecond)
 	f.clock.duringWait = func() { answerProbe(5, 5) }
 	for _, job := range jobs {
 		job()

@@ -14,10 +14,10 @@ import (
 
 func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 	network, pin := testchain.New(t, 8, 8), &chain.Pin{Root: types.Root{7}, Epoch: 1}
-	blockChain, tip := network.Open(new(memstore.Store), chain.Options{Pin: pin}), network.Genesis
+	blockChain, tip := network.OpenChain(new(memstore.Store), chain.Options{Pin: pin}), network.Genesis
 	for range 12 {
 		tip = network.ExtendCertified(tip)
-		network.Import(blockChain, tip)
+		network.ImportBlocks(blockChain, tip)
 		var output strings.Builder
 		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "blocks"}, 0, false)
 		// The block of slot 10 finalizes slot 8.
@@ -28,7 +28,7 @@ func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 }
 
 func TestSyncLogNamesAPrunedPin(t *testing.T) {
-	blockChain := testchain.New(t, 1, 1).Open(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: 1}})
+	blockChain := testchain.New(t, 1, 1).OpenChain(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: 1}})
 	var output strings.Builder
 	logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "connecting"}, 0, true)
 	if !strings.Contains(output.String(), "have pruned the block") || strings.Contains(output.String(), "not finalized yet") {

@@ -141,7 +141,7 @@ func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset
 	signingRoot := n.network.Domains.Preview.GetSigningRoot(types.ComputeRoot(preview))
 	signed := &types.SignedPreview{Preview: *preview, PublicKey: n.getPublicKey(), Signature: types.EdSignature(ed25519.Sign(n.privateKey, signingRoot[:]))}
 	n.exchange.ServePreview(preview, content)
-	n.Submit(gossip.TopicPreview, types.Encode(signed))
+	n.SubmitMessage(gossip.TopicPreview, types.Encode(signed))
 	return nextOffset
 }
 

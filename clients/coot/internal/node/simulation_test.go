@@ -60,12 +60,12 @@ func newSimulatedNode(options simulation.Environment) (simulation.Node, error) {
 	genesis := decodeOrPanic[types.Genesis](options.Genesis)
 	genesisState, block, genesisErr := state.NewGenesis(genesis)
 	injector := new(faults.Injector)
-	if err := errors.Join(genesisErr, injector.Load()); err != nil {
+	if err := errors.Join(genesisErr, injector.LoadFile()); err != nil {
 		return nil, err
 	}
 	disk, own := options.Disk.(*simulatedDisk), options.Peers[options.Index]
 	if chain.ReadOrigin(disk.store) == nil {
-		chain.Initialize(disk.store, genesis.Config, &block.Header, genesisState)
+		chain.InitializeStore(disk.store, genesis.Config, &block.Header, genesisState)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{},
@@ -120,7 +120,7 @@ func (n *simulatedNode) HandleStatus(peer int, encoded []byte) {
 }
 
 func (n *simulatedNode) HandleCertificate(peer int, certificate []byte) {
-	if err := n.core.HandleLooseCertificate(n.peers[peer].PublicKey, certificate); err != nil {
+	if err := n.core.HandleUnincludedCertificate(n.peers[peer].PublicKey, certificate); err != nil {
 		n.host.BanPeer(peer, err)
 	}
 	n.runDueJobs()
@@ -178,7 +178,7 @@ func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame
 	var job func()
 	var err error
 	if signer := n.signers[connection]; frame.Kind == direct.KindAttach {
-		n.sessions[connection], err = n.core.signers.Attach(signerConnection{n.host, connection}, signer.PublicKey, signer.Member, frame.Payload)
+		n.sessions[connection], err = n.core.signers.AttachSigner(signerConnection{n.host, connection}, signer.PublicKey, signer.Member, frame.Payload)
 	} else {
 		job, err = n.sessions[connection].HandleFrame(frame.Kind, frame.Payload)
 	}
@@ -193,14 +193,14 @@ func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame
 
 func (n *simulatedNode) HandleSignerDisconnected(connection int) {
 	if session := n.sessions[connection]; session != nil { // A signer may disconnect before its Attach frame.
-		session.Detach()
+		session.DetachSigner()
 	}
 	delete(n.sessions, connection)
 }
 
 func (n *simulatedNode) SubmitTransfer(transfer []byte, acknowledge func()) {
 	if n.core.IsReady() {
-		answers, err := n.core.pool.Submit([]types.SignedTransfer{types.DecodeTransfer(transfer)})
+		answers, err := n.core.pool.SubmitTransfers([]types.SignedTransfer{types.DecodeTransfer(transfer)})
 		if err != nil {
 			panic(err)
 		}

@@ -25,18 +25,18 @@ func TestSegmentWaitsForItsCertificateAndATransfer(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	parent := f.importInitial(f.Genesis, 1)
 	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
-	f.submit(signTransfers(f.NewSender(0), 1))
-	if signer.request(newSegmentRequest(parent, 0, 200)) != nil {
+	f.submitTransfers(signTransfers(f.NewSender(0), 1))
+	if signer.requestProposal(newSegmentRequest(parent, 0, 200)) != nil {
 		t.Fatal("SEGMENT-BUILD-1: a segment was built without its parent's certificate")
 	}
 	f.expectElapsed("timeout", start, 200*time.Millisecond)
 
-	f.clock.duringWait = func() { f.deliver(f.Certify(parent)) }
-	if built := signer.request(newSegmentRequest(parent, 0, 200)); built == nil || built.TransferCount != 1 || len(built.Block.Body.Certificates) != 1 {
+	f.clock.duringWait = func() { f.deliverCertificate(f.CertifyBlock(parent)) }
+	if built := signer.requestProposal(newSegmentRequest(parent, 0, 200)); built == nil || built.TransferCount != 1 || len(built.Block.Body.Certificates) != 1 {
 		t.Fatalf("proposal=%+v, expected the transfer and the certificate", built)
 	}
 	f.expectElapsed("certificate", start, 200*time.Millisecond)
-	if signer.request(newSegmentRequest(parent, 300, 200)) != nil || signer.request(newSegmentRequest(parent, 300, 1000)) == nil {
+	if signer.requestProposal(newSegmentRequest(parent, 300, 200)) != nil || signer.requestProposal(newSegmentRequest(parent, 300, 1000)) == nil {
 		t.Fatal("expected a segment only if wait_ms passes before timeout_ms")
 	}
 	f.expectElapsed("wait_ms", start, 700*time.Millisecond)
@@ -45,7 +45,7 @@ func TestSegmentWaitsForItsCertificateAndATransfer(t *testing.T) {
 func TestForwardedTransferEndsTheWaitOfARequest(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	parent := f.importInitial(f.Genesis, 1)
-	f.deliver(f.Certify(parent))
+	f.deliverCertificate(f.CertifyBlock(parent))
 	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
 	transfers := signTransfers(f.NewSender(0), 2)
 	forward := func(batch ...types.SignedTransfer) {
@@ -53,11 +53,11 @@ func TestForwardedTransferEndsTheWaitOfARequest(t *testing.T) {
 		f.core.pool.VerifyStreamedCandidates()
 	}
 	forward(transfers[1])
-	if signer.request(newSegmentRequest(parent, 0, 100)) != nil {
+	if signer.requestProposal(newSegmentRequest(parent, 0, 100)) != nil {
 		t.Fatal("a segment was built for a transfer behind a nonce gap")
 	}
 	f.clock.duringWait = func() { forward(transfers[0]) }
-	if built := signer.request(newSegmentRequest(parent, 0, 100)); built == nil || built.TransferCount != 2 {
+	if built := signer.requestProposal(newSegmentRequest(parent, 0, 100)); built == nil || built.TransferCount != 2 {
 		t.Fatalf("proposal=%+v, expected 2 transfers", built)
 	}
 	f.expectElapsed("transfer", start, 100*time.Millisecond)
@@ -66,11 +66,11 @@ func TestForwardedTransferEndsTheWaitOfARequest(t *testing.T) {
 func TestUnservableSegmentRequestIsAnsweredAtOnce(t *testing.T) {
 	f := newStreamingFixture(t, 2)
 	transfers := signTransfers(f.NewSender(0), 3)
-	f.submit(transfers)
+	f.submitTransfers(transfers)
 	parent := f.importInitial(f.Genesis, 1, transfers[0])
 	full := f.ExtendSegment(parent, transfers[1])
-	f.Import(f.core.chain, full)
-	f.deliver(f.Certify(full))
+	f.ImportBlocks(f.core.chain, full)
+	f.deliverCertificate(f.CertifyBlock(full))
 	proposer, next := parent.Header.Proposer, parent.Header.Position.GetSuccessor()
 	for name, current := range map[string]struct {
 		groupID uint64
@@ -84,7 +84,7 @@ func TestUnservableSegmentRequestIsAnsweredAtOnce(t *testing.T) {
 	} {
 		start := f.clock.Elapsed()
 		current.request.TimeoutMs = 100
-		if f.attachSigner(current.groupID).request(wire.NewFrame(direct.KindSegmentRequest, &current.request)) != nil {
+		if f.attachSigner(current.groupID).requestProposal(wire.NewFrame(direct.KindSegmentRequest, &current.request)) != nil {
 			t.Errorf("%s: expected an empty list", name)
 		}
 		f.expectElapsed(name, start, 0)
@@ -109,31 +109,31 @@ func TestOneSenderLeavesRoomInTheSlot(t *testing.T) {
 	const blockLimit = 1024
 	f := newStreamingFixture(t, blockLimit)
 	file := signTransfers(f.NewSender(0), blockLimit)
-	f.submit(file)
+	f.submitTransfers(file)
 	parent := f.importInitial(f.Genesis, 1, file[:100]...)
-	f.deliver(f.Certify(parent))
-	f.submit(signTransfers(f.NewSender(1), 10))
+	f.deliverCertificate(f.CertifyBlock(parent))
+	f.submitTransfers(signTransfers(f.NewSender(1), 10))
 	signer := f.attachSigner(parent.Header.Proposer)
 	for _, expected := range []uint64{blockLimit*3/4 - 100, blockLimit*31/32 - 100} {
-		if built := signer.request(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
+		if built := signer.requestProposal(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
 			t.Errorf("SEGMENT-SHARE-1: transfer_count=%d, expected %d", built.TransferCount, expected)
 		}
-		f.clock.advance(f.GetDuration(timing.ReserveOffset) + time.Millisecond)
+		f.clock.advanceTime(f.GetDuration(timing.ReserveOffset) + time.Millisecond)
 	}
 }
 
 func TestFileAddsAnIntervalsShareToASegment(t *testing.T) {
 	const blockLimit, senderShare = 9600, 256
 	f := newStreamingFixture(t, blockLimit)
-	f.submit(signTransfers(f.NewSender(0), 3000))
+	f.submitTransfers(signTransfers(f.NewSender(0), 3000))
 	parent := f.importInitial(f.Genesis, 1)
-	f.deliver(f.Certify(parent))
+	f.deliverCertificate(f.CertifyBlock(parent))
 	signer := f.attachSigner(parent.Header.Proposer)
 	for _, expected := range []uint64{senderShare + blockLimit/16, senderShare + blockLimit/4} {
-		if built := signer.request(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
+		if built := signer.requestProposal(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
 			t.Errorf("SEGMENT-SHARE-1: transfer_count=%d, expected %d", built.TransferCount, expected)
 		}
-		f.clock.advance(f.GetDuration(timing.Slot) / 4)
+		f.clock.advanceTime(f.GetDuration(timing.Slot) / 4)
 	}
 }
 
@@ -144,9 +144,9 @@ func TestStreamingEndsWithTwoBulkSlotsOrWithoutCertificates(t *testing.T) {
 		transferCount int
 		isStreaming   bool
 	}{{2, true}, {1, true}, {2, false}, {0, false}, {0, true}} {
-		body := types.BlockBody{Transfers: signTransfers(sender, current.transferCount), Certificates: []types.Certificate{f.Certify(tip)}}
-		tip = f.Extend(tip, uint64(index+1), body)
-		f.Import(f.core.chain, tip)
+		body := types.BlockBody{Transfers: signTransfers(sender, current.transferCount), Certificates: []types.Certificate{f.CertifyBlock(tip)}}
+		tip = f.ExtendChain(tip, uint64(index+1), body)
+		f.ImportBlocks(f.core.chain, tip)
 		if f.core.pool.IsStreaming() != current.isStreaming {
 			t.Errorf("SEGMENT-BULK-1: slot=%d, expected is_streaming=%t", index+1, current.isStreaming)
 		}
@@ -175,7 +175,7 @@ func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
 	}
 	expectStreaming(initial, 65_537, false)
 	expectStreaming(initial, 65_536, true)
-	f.Import(f.core.chain, later)
+	f.ImportBlocks(f.core.chain, later)
 	expectStreaming(later, 65_536, true)
 	expectStreaming(later, 65_537, false)
 	expectStreaming(f.importInitial(later, 2), 0, true)
@@ -183,7 +183,7 @@ func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
 
 func TestOverloadedBuilderTakesSomeTransfers(t *testing.T) {
 	f := newStreamingFixture(t, 1024)
-	f.submit(append(signTransfers(f.NewSender(0), 200), signTransfers(f.NewSender(1), 200)...))
+	f.submitTransfers(append(signTransfers(f.NewSender(0), 200), signTransfers(f.NewSender(1), 200)...))
 	f.defersJobs = true // The pool never finishes with its candidates.
 	if block := f.core.BuildBlock(1, f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(1).GroupID); len(block.Body.Transfers) != 256 {
 		t.Errorf("FORWARD-5: transfer_count=%d, expected 256", len(block.Body.Transfers))
@@ -193,16 +193,16 @@ func TestOverloadedBuilderTakesSomeTransfers(t *testing.T) {
 func TestInitialSegmentWaitsForThePreviousSlotsLastCertificate(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	last := f.ExtendSegment(f.importInitial(f.Genesis, 1))
-	f.Import(f.core.chain, last)
+	f.ImportBlocks(f.core.chain, last)
 	f.clock.Set(f.GetSlotStart(2))
 	signer, start := f.attachSigner(last.State.GetSchedule(f.Network.Network).GetProposer(2).GroupID), f.clock.Elapsed()
 	request := wire.NewFrame(direct.KindBuildRequest, &types.BuildRequest{Slot: 2})
-	signer.request(request)
+	signer.requestProposal(request)
 	f.expectElapsed("SEGMENT-PARENT-1", start, f.core.chain.GetStreamDuration(timing.ParentCertificateOffset))
 
 	f.clock.StepTo(f.GetSlotStart(2))
-	f.clock.duringWait = func() { f.deliver(f.Certify(last)) }
-	if built := signer.request(request); built.Block.Header.JustifiedPosition != last.Header.Position {
+	f.clock.duringWait = func() { f.deliverCertificate(f.CertifyBlock(last)) }
+	if built := signer.requestProposal(request); built.Block.Header.JustifiedPosition != last.Header.Position {
 		t.Errorf("justified_position=%d, expected %d", built.Block.Header.JustifiedPosition, last.Header.Position)
 	}
 }
@@ -222,18 +222,18 @@ func TestSegmentStatusFollowsFinalityAndAssemblies(t *testing.T) {
 	expectStatuses("attach", idle)
 	parent := f.importInitial(f.Genesis, 1)
 	expectStatuses("import")
-	f.deliver(f.Finalize(parent))
+	f.deliverCertificate(f.FinalizeBlock(parent))
 	idle.FinalizedPosition = parent.Header.Position
 	expectStatuses("finality", idle)
 
-	importing, child := idle, f.ExtendSegment(parent, f.NewSender(0).Sign(1, 1))
+	importing, child := idle, f.ExtendSegment(parent, f.NewSender(0).SignTransfer(1, 1))
 	importing.ImportingPosition = child.Header.Position
 	f.core.HandleManifest(types.NewManifest(child.Block))
 	expectStatuses("manifest", importing)
 	interval := f.core.chain.GetStreamDuration(timing.ImportingStatusInterval) + time.Millisecond
-	f.clock.advance(interval)
+	f.clock.advanceTime(interval)
 	expectStatuses("repeat", importing)
-	f.clock.advance(interval)
+	f.clock.advanceTime(interval)
 	expectStatuses("idle assembly", idle)
 	f.clock.Set(f.GetSlotStart(2))
 	expectStatuses("slot", idle)
@@ -242,14 +242,14 @@ func TestSegmentStatusFollowsFinalityAndAssemblies(t *testing.T) {
 func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	parent := f.importInitial(f.Genesis, 1)
-	f.deliver(f.Certify(parent))
+	f.deliverCertificate(f.CertifyBlock(parent))
 	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
 	transfers := signTransfers(f.NewSender(0), 1)
-	f.submit(transfers)
-	signer.request(newSegmentRequest(parent, 0, 100))
+	f.submitTransfers(transfers)
+	signer.requestProposal(newSegmentRequest(parent, 0, 100))
 	f.core.handOver()
 	f.expectElapsed("unsigned block", start, f.GetDuration(timing.HandoverTimeout))
-	if built := signer.request(newSegmentRequest(parent, 0, 100)); built != nil {
+	if built := signer.requestProposal(newSegmentRequest(parent, 0, 100)); built != nil {
 		t.Errorf("a stopping node has built position=%d, expected an empty answer", built.Block.Header.Position)
 	}
 	start = f.clock.Elapsed()
@@ -258,7 +258,7 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
 	if elapsed := f.clock.Elapsed() - start; f.core.pool.CountQueued() > 0 || elapsed > timing.StreamInterval+handoverPollInterval {
 		t.Errorf("the handover ended after %s with queued_count=%d, expected its end with the publication", elapsed, f.core.pool.CountQueued())
 	}
-	f.submit(signTransfers(f.NewSender(1), 1))
+	f.submitTransfers(signTransfers(f.NewSender(1), 1))
 	start = f.clock.Elapsed()
 	f.core.handOver()
 	f.expectElapsed("queued transfer", start, timing.StreamInterval)
@@ -267,31 +267,31 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
 func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
 	f := newStreamingFixture(t, 16384)
 	parent := f.importInitial(f.Genesis, 1)
-	f.deliver(f.Certify(parent))
-	f.submit(signTransfers(f.NewSender(0), 2*types.PartTransfers))
+	f.deliverCertificate(f.CertifyBlock(parent))
+	f.submitTransfers(signTransfers(f.NewSender(0), 2*types.PartTransfers))
 	signer := f.attachSigner(f.core.chain.GetHeadSchedule().GetBackup(2))
 	request := wire.NewFrame(direct.KindSegmentRequest, &types.SegmentRequest{
 		Position: types.NewSegmentPosition(1, 1, 1), ParentRoot: parent.Root, WaitMs: 100, TimeoutMs: 1000,
 	})
 	finishImport := f.core.imports.startImport(f.ExtendSegment(parent, signTransfers(f.NewSender(1), types.PartTransfers+1)...).Block)
-	if signer.request(request) != nil {
+	if signer.requestProposal(request) != nil {
 		t.Error("a view change was built during the import, expected none")
 	}
 	finishImport()
-	if built := signer.request(request); built == nil || built.TransferCount != types.PartTransfers {
+	if built := signer.requestProposal(request); built == nil || built.TransferCount != types.PartTransfers {
 		t.Errorf("manifest=%v after the import has ended without a block, expected %d transfers", built, types.PartTransfers)
 	}
 }
 
 func TestNodeThatIsBehindFinalizesEachSegmentAsItImportsIt(t *testing.T) {
 	f := newStreamingFixture(t, 16)
-	segments := []*testchain.Tip{f.Extend(f.Genesis, 1, types.BlockBody{})}
+	segments := []*testchain.Tip{f.ExtendChain(f.Genesis, 1, types.BlockBody{})}
 	for index := range 3 {
 		segments = append(segments, f.ExtendSegment(segments[index]))
 	}
 	f.openLinks(1)
 	for _, segment := range segments {
-		proof := f.Finalize(segment)
+		proof := f.FinalizeBlock(segment)
 		signature, _ := bls.ParseSignature(proof.Commit.Signature)
 		f.core.HandleLinkFrame(f.links[0], grid.KindCertificate, types.Encode(&types.PointCertificate{
 			Data: proof.Data, Commit: types.PointAggregate{Bits: proof.Commit.Bits, Signature: signature.EncodePoint()},
@@ -300,7 +300,7 @@ func TestNodeThatIsBehindFinalizesEachSegmentAsItImportsIt(t *testing.T) {
 	}
 	for _, segment := range segments {
 		f.defersJobs = true // The chain's observer starts the job, under the chain's lock.
-		f.Import(f.core.chain, segment)
+		f.ImportBlocks(f.core.chain, segment)
 		f.runDeferredJobs()
 		if finalized := f.core.chain.GetView().Finalized; finalized.Root != segment.Root {
 			t.Errorf("finalized position=%d, expected the imported %d", finalized.Header.Position, segment.Header.Position)

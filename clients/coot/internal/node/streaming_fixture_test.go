@@ -36,11 +36,11 @@ func (c *steppingClock) Wait(signal <-chan struct{}, timeout time.Duration) bool
 	if c.Manual.Wait(signal, 0) {
 		return true
 	}
-	c.advance(timeout)
+	c.advanceTime(timeout)
 	return false
 }
 
-func (c *steppingClock) advance(duration time.Duration) { c.Set(c.Now().Add(duration)) }
+func (c *steppingClock) advanceTime(duration time.Duration) { c.Set(c.Now().Add(duration)) }
 
 // frameLog is a signer's or a forwarding connection that keeps what it is sent.
 type frameLog struct {
@@ -94,9 +94,9 @@ type streamingFixture struct {
 func newStreamingFixture(t *testing.T, blockLimit uint64) *streamingFixture {
 	network, disk, injector := testchain.New(t, 4, blockLimit, testchain.UseVersion3), new(memstore.Store), new(faults.Injector)
 	f := &streamingFixture{Network: network, t: t, clock: &steppingClock{Manual: network.Clock}, sent: map[types.EdKey]*frameLog{}}
-	network.Open(disk, chain.Options{})
+	network.OpenChain(disk, chain.Options{})
 	network.Clock.Set(network.GetSlotStart(1))
-	loadErr := injector.Load()
+	loadErr := injector.LoadFile()
 	var err error
 	f.core, err = newCore(coreOptions{
 		environment: f, ctx: t.Context(), clock: f.clock, logger: slog.New(slog.DiscardHandler), faults: injector,
@@ -128,7 +128,7 @@ func (f *streamingFixture) ListStatuses() []wire.PeerStatus { return slices.Clon
 
 func (*streamingFixture) ListSilentStatuses() []wire.PeerStatus { return nil }
 
-func (f *streamingFixture) Publish(string, []byte) error {
+func (f *streamingFixture) PublishMessage(string, []byte) error {
 	f.publishedCount++
 	return nil
 }
@@ -184,25 +184,25 @@ func (f *streamingFixture) openLinks(members ...uint64) {
 }
 
 func (f *streamingFixture) importInitial(parent *testchain.Tip, slot uint64, transfers ...types.SignedTransfer) *testchain.Tip {
-	block := f.Extend(parent, slot, types.BlockBody{Transfers: transfers})
-	f.Import(f.core.chain, block)
+	block := f.ExtendChain(parent, slot, types.BlockBody{Transfers: transfers})
+	f.ImportBlocks(f.core.chain, block)
 	return block
 }
 
-func (f *streamingFixture) deliver(certificate types.Certificate) {
+func (f *streamingFixture) deliverCertificate(certificate types.Certificate) {
 	f.core.votes.runAction(grid.DeliverCertificate{Certificate: &certificate, Committee: f.Genesis.State.Committee})
 }
 
 func signTransfers(sender *testchain.Sender, count int) (transfers []types.SignedTransfer) {
 	for range count {
-		transfers = append(transfers, sender.Sign(0, 1))
+		transfers = append(transfers, sender.SignTransfer(0, 1))
 	}
 	return transfers
 }
 
-func (f *streamingFixture) submit(transfers []types.SignedTransfer) {
+func (f *streamingFixture) submitTransfers(transfers []types.SignedTransfer) {
 	f.t.Helper()
-	if answers, err := f.core.pool.Submit(transfers); err != nil || answers[len(answers)-1].Error != "" {
+	if answers, err := f.core.pool.SubmitTransfers(transfers); err != nil || answers[len(answers)-1].Error != "" {
 		f.t.Fatalf("answer=%+v error=%v, expected an acceptance", answers[len(answers)-1], err)
 	}
 }
@@ -217,7 +217,8 @@ type testSigner struct {
 func (f *streamingFixture) attachSigner(groupID uint64) *testSigner {
 	signer := &testSigner{t: f.t}
 	var err error
-	signer.session, err = f.core.signers.Attach(signer, types.EdKey{'s'}, f.Genesis.State.Groups[groupID].Member, types.Encode(&types.Attach{GroupID: groupID}))
+	member := f.Genesis.State.Groups[groupID].Member
+	signer.session, err = f.core.signers.AttachSigner(signer, types.EdKey{'s'}, member, types.Encode(&types.Attach{GroupID: groupID}))
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -233,8 +234,8 @@ func (s *testSigner) sendFrame(frame wire.Frame) func() {
 	return task
 }
 
-// request returns the proposal of the frame's only answer, or nil if its list is empty.
-func (s *testSigner) request(frame wire.Frame) *types.BlockManifest {
+// requestProposal returns the proposal of the frame's only answer, or nil if its list is empty.
+func (s *testSigner) requestProposal(frame wire.Frame) *types.BlockManifest {
 	s.t.Helper()
 	s.sendFrame(frame)()
 	answers := takeMessages[types.BuildResponse](&s.frameLog, direct.KindBuildResponse)

@@ -28,7 +28,7 @@ func (f *streamingFixture) takePushCounts() (counts []int) {
 func TestPushIsPassedOnOnceAndLeavesGossipItsCopy(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	f.openLinks(0, 0, 1, 1)
-	first := f.Extend(f.Genesis, 1, types.BlockBody{})
+	first := f.ExtendChain(f.Genesis, 1, types.BlockBody{})
 	second := f.ExtendSegment(first)
 	for _, current := range []struct {
 		block     *testchain.Tip
@@ -65,17 +65,17 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 		}
 		f.publishedCount = 0
 	}
-	tip := f.Extend(f.Genesis, 1, types.BlockBody{})
+	tip := f.ExtendChain(f.Genesis, 1, types.BlockBody{})
 	signer, sender := f.attachSigner(tip.Header.Proposer), f.NewSender(0)
 	publishBuilt := func(isCertified bool) {
 		transfers := signTransfers(sender, 1)
-		f.submit(transfers)
-		f.deliver(f.Certify(tip))
-		signer.request(newSegmentRequest(tip, 0, 100))
+		f.submitTransfers(transfers)
+		f.deliverCertificate(f.CertifyBlock(tip))
+		signer.requestProposal(newSegmentRequest(tip, 0, 100))
 		tip = f.ExtendSegment(tip, transfers...)
 		f.clock.duringWait = nil
 		if isCertified {
-			f.clock.duringWait = func() { f.deliver(f.Certify(tip)) }
+			f.clock.duringWait = func() { f.deliverCertificate(f.CertifyBlock(tip)) }
 		}
 		signer.sendFrame(wire.NewFrame(direct.KindPublishHeader, new(tip.GetSignedHeader())))()
 	}
@@ -100,11 +100,11 @@ func TestLargePushOvertakesItsManifest(t *testing.T) {
 	f := newStreamingFixture(t, 16_384)
 	f.openLinks(0, 1)
 	transfers := signTransfers(f.NewSender(0), gossip.MaxPushedTransfers+1)
-	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, f.Extend(f.Genesis, 1, types.BlockBody{Transfers: transfers}).Encode())
+	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, f.ExtendChain(f.Genesis, 1, types.BlockBody{Transfers: transfers}).Encode())
 	if len(f.banned) != 1 {
 		t.Errorf("banned=%v, expected the sender of a push past the limit", f.banned)
 	}
-	block := f.Extend(f.Genesis, 1, types.BlockBody{Transfers: transfers[:gossip.MaxPushedTransfers]})
+	block := f.ExtendChain(f.Genesis, 1, types.BlockBody{Transfers: transfers[:gossip.MaxPushedTransfers]})
 	f.core.ValidateGossip(types.EdKey{}, gossip.TopicManifest, types.Encode(types.NewManifest(block.Block)))
 	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, block.Encode())
 	if counts := f.takePushCounts(); counts[0] != 1 || !f.core.chain.IsKnown(block.Root) || len(f.core.exchange.ListIncomplete()) > 0 {
@@ -115,7 +115,7 @@ func TestLargePushOvertakesItsManifest(t *testing.T) {
 func TestPushWaitsForTheParentThatTheNodeMissed(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	f.openLinks(1)
-	missed := f.Extend(f.Genesis, 1, types.BlockBody{})
+	missed := f.ExtendChain(f.Genesis, 1, types.BlockBody{})
 	child := f.ExtendSegment(missed)
 	f.peers = []wire.PeerStatus{{Key: types.EdKey{'p'}, Member: 2, Status: types.Status{IsReady: true}}}
 	f.clock.duringWait = func() { _ = f.core.ImportBlock(missed.Block) }
@@ -140,7 +140,7 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 		for index, link := range f.links[:2] {
 			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(&types.Ping{Sequence: ping.Sequence + 1}))
-				f.clock.advance(roundTripsMs[len(linkIndices)] * time.Millisecond)
+				f.clock.advanceTime(roundTripsMs[len(linkIndices)] * time.Millisecond)
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
 				if actual, expected := f.core.GetRoundTripMs(), expectedMs[len(linkIndices)]; actual != expected {
 					t.Errorf("SEGMENT-PING-1: slot=%d round_trip_ms=%d, expected %d", slot, actual, expected)
@@ -161,7 +161,7 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 		t.Errorf("unanswered_count=%d round_trip_ms=%d, expected another link after 2 pings, without samples", len(pings), f.core.GetRoundTripMs())
 	}
 	for _, ping := range takeMessages[types.Ping](f.getLog(other.Key), direct.KindPing) {
-		f.clock.advance(time.Millisecond)
+		f.clock.advanceTime(time.Millisecond)
 		f.core.HandleLinkFrame(other, direct.KindPingAnswer, types.Encode(ping))
 	}
 	for range 50 {
@@ -183,7 +183,7 @@ func TestLongerRoundTripShowsWithinASlot(t *testing.T) {
 	// answerPings runs the pings' task, and returns the time until its next run.
 	answerPings := func(roundTrip time.Duration) time.Duration {
 		f.core.sendPings()
-		f.clock.advance(roundTrip)
+		f.clock.advanceTime(roundTrip)
 		for _, link := range f.links {
 			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
@@ -192,11 +192,11 @@ func TestLongerRoundTripShowsWithinASlot(t *testing.T) {
 		return f.core.sendPings()
 	}
 	for f.core.getClockSlot() < 20 {
-		f.clock.advance(answerPings(time.Millisecond))
+		f.clock.advanceTime(answerPings(time.Millisecond))
 	}
 	// Each member has its first longer sample within four slots.
 	for f.core.getClockSlot() < 25 {
-		f.clock.advance(answerPings(80 * time.Millisecond))
+		f.clock.advanceTime(answerPings(80 * time.Millisecond))
 	}
 	if actual := f.core.GetRoundTripMs(); actual != 80 {
 		t.Errorf("SEGMENT-PING-1: round_trip_ms=%d after five slots, expected 80", actual)
@@ -235,22 +235,22 @@ func (f *streamingFixture) expectForwarded(name string, logs map[uint64]*frameLo
 func TestStreamingNodeForwardsAtOnceToProposersAndBackups(t *testing.T) {
 	f := newStreamingFixture(t, 4096)
 	logs, transfers := f.addRoutes(), signTransfers(f.NewSender(0), 1102)
-	f.submit(transfers[:1])
+	f.submitTransfers(transfers[:1])
 	f.expectForwarded("first transfer", logs, [5]int{1, 1, 1, 1, 0})
-	f.submit(transfers[1:2])
+	f.submitTransfers(transfers[1:2])
 	f.expectForwarded("within 25 ms", logs, [5]int{})
-	f.clock.advance(timing.StreamBatchInterval)
+	f.clock.advanceTime(timing.StreamBatchInterval)
 	f.expectForwarded("after 25 ms", logs, [5]int{1, 0, 0, 0, 0})
-	f.submit(transfers[2:3])
-	f.clock.advance(f.core.chain.GetSegmentInterval()/2 - timing.StreamBatchInterval + time.Millisecond)
+	f.submitTransfers(transfers[2:3])
+	f.clock.advanceTime(f.core.chain.GetSegmentInterval()/2 - timing.StreamBatchInterval + time.Millisecond)
 	f.expectForwarded("after half an interval", logs, [5]int{1, 2, 2, 2, 0})
-	f.submit(transfers[3:1100])
+	f.submitTransfers(transfers[3:1100])
 	f.expectForwarded("file", logs, [5]int{1097, 1097, 1021, 1021, 0})
 	f.clock.Set(f.GetSlotStart(2).Add(-f.core.chain.GetSegmentInterval()))
-	f.submit(transfers[1100:1101])
+	f.submitTransfers(transfers[1100:1101])
 	f.expectForwarded("last interval", logs, [5]int{1, 1, 0, 0, 0})
-	f.clock.advance(timing.StreamBatchInterval)
-	f.submit(transfers[1101:])
+	f.clock.advanceTime(timing.StreamBatchInterval)
+	f.submitTransfers(transfers[1101:])
 	f.expectForwarded("25 ms into the last interval", logs, [5]int{1, 1, 0, 0, 0})
 	f.importInitial(f.Genesis, 1, transfers[:1000]...)
 	f.clock.Set(f.GetSlotStart(2))
@@ -264,8 +264,8 @@ func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
 	for tip.State.Missed[absentGroupID] < types.MaxMissed ||
 		f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(tip.Header.GetSlot()+1).GroupID != absentGroupID {
 		certificate := f.SignCertificate(tip.State.GetVoteData(tip.Root), 0, 1, 2)
-		tip = f.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
-		f.Import(f.core.chain, tip)
+		tip = f.ExtendChain(tip, tip.Header.GetSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
+		f.ImportBlocks(f.core.chain, tip)
 	}
 	// This segment's certificate has the absent group, so its post-state draws that group for the segment's own slot.
 	tip = f.ExtendCertified(tip)
@@ -274,27 +274,27 @@ func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
 	if result := f.core.validator.ValidateRoute(f.SignRoute(route)); result.Verdict != gossip.Accept {
 		t.Fatal(result.Cause)
 	}
-	f.Import(f.core.chain, tip)
+	f.ImportBlocks(f.core.chain, tip)
 	if drawn := f.core.chain.GetHeadSchedule().GetProposer(route.Slot).GroupID; drawn == route.GroupID {
 		t.Fatalf("the head state draws group=%d, expected another than its proposer", drawn)
 	}
-	f.submit(signTransfers(f.NewSender(0), 1))
+	f.submitTransfers(signTransfers(f.NewSender(0), 1))
 	f.expectForwarded("substitute", map[uint64]*frameLog{1: f.getLog(node.PublicKey)}, [5]int{1})
 }
 
 func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	logs, own := f.addRoutes(), signTransfers(f.NewSender(0), 2)
-	f.submit(own)
+	f.submitTransfers(own)
 	parent := f.importInitial(f.Genesis, 1)
-	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(parent)}, Transfers: append(signTransfers(f.NewSender(1), 1), own...)}
+	body := types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(parent)}, Transfers: append(signTransfers(f.NewSender(1), 1), own...)}
 	viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), body)
-	f.Import(f.core.chain, viewChange)
-	f.submit(signTransfers(f.NewSender(2), 1))
+	f.ImportBlocks(f.core.chain, viewChange)
+	f.submitTransfers(signTransfers(f.NewSender(2), 1))
 	f.expectForwarded("both proposers", logs, [5]int{3, 3, 3, 3, 0})
 	f.clock.Set(f.GetSlotStart(2))
 	f.expectForwarded("uncertified", logs, [5]int{0, 3, 3, 3, 3})
-	f.deliver(f.Certify(viewChange))
+	f.deliverCertificate(f.CertifyBlock(viewChange))
 	f.clock.Set(f.GetSlotStart(3))
 	f.expectForwarded("certified", logs, [5]int{0, 0, 1, 1, 1})
 }
@@ -302,15 +302,15 @@ func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 func TestFinalityMetricsCountSegmentsAndTransfers(t *testing.T) {
 	f := newStreamingFixture(t, 2)
 	transfers := signTransfers(f.NewSender(0), 2)
-	f.submit(transfers)
+	f.submitTransfers(transfers)
 	first := f.importInitial(f.Genesis, 1, transfers[0])
-	f.clock.advance(200 * time.Millisecond)
-	f.deliver(f.Finalize(first))
-	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(first)}, Transfers: transfers[1:]}
+	f.clock.advanceTime(200 * time.Millisecond)
+	f.deliverCertificate(f.FinalizeBlock(first))
+	body := types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(first)}, Transfers: transfers[1:]}
 	viewChange := f.ExtendAt(first, types.NewSegmentPosition(1, 1, 1), body)
 	last := f.ExtendSegment(viewChange)
-	f.Import(f.core.chain, viewChange, last)
-	f.deliver(f.Finalize(f.importInitial(last, 2)))
+	f.ImportBlocks(f.core.chain, viewChange, last)
+	f.deliverCertificate(f.FinalizeBlock(f.importInitial(last, 2)))
 
 	scrape := f.scrapeMetrics()
 	for _, expected := range []string{

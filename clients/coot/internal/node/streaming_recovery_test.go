@@ -15,7 +15,7 @@ func TestUncertifiedHeadIsAnnouncedAfterTheCertificateTimeout(t *testing.T) {
 		timeout := max(interval, certificateIntervals*interval*3/2)
 		expectAnnounced := func(name string, delay time.Duration, expected ...types.Root) {
 			t.Helper()
-			f.clock.advance(delay)
+			f.clock.advanceTime(delay)
 			f.core.announceUncertifiedHead()
 			if !slices.Equal(f.announcedRoots, expected) {
 				t.Errorf("SEGMENT-STATUS-2: %s: timeout=%s roots=%v, expected %v", name, timeout, f.announcedRoots, expected)
@@ -24,13 +24,13 @@ func TestUncertifiedHeadIsAnnouncedAfterTheCertificateTimeout(t *testing.T) {
 		}
 		tip := f.importInitial(f.Genesis, 1)
 		expectAnnounced("initial segment", certificateIntervals*interval)
-		f.deliver(f.Certify(tip))
+		f.deliverCertificate(f.CertifyBlock(tip))
 		importSegment := func() {
 			tip = f.ExtendSegment(tip)
-			f.Import(f.core.chain, tip)
+			f.ImportBlocks(f.core.chain, tip)
 		}
 		importSegment()
-		f.deliver(f.Certify(tip))
+		f.deliverCertificate(f.CertifyBlock(tip))
 		expectAnnounced("certified head", timeout)
 		importSegment()
 		expectAnnounced("before the timeout", timeout-time.Millisecond)
@@ -47,20 +47,20 @@ func TestUncertifiedHeadIsAnnouncedAfterTheCertificateTimeout(t *testing.T) {
 func TestFailedForwardingConnectionIsRedialledWithinTwoIntervals(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	logs, limit := f.addRoutes(), 2*f.core.chain.GetSegmentInterval()
-	f.submit(signTransfers(f.NewSender(0), 1))
+	f.submitTransfers(signTransfers(f.NewSender(0), 1))
 	f.expectForwarded("first dial", logs, [5]int{1, 1, 1, 1, 0})
 	for _, log := range logs {
 		log.isClosed = true
 	}
 	const failureDelay = 100 * time.Millisecond
-	f.clock.advance(failureDelay)
+	f.clock.advanceTime(failureDelay)
 	for elapsed := failureDelay; logs[1].isClosed; {
 		wait := f.core.forwarder.Step()
 		if elapsed += wait; logs[1].isClosed && (wait <= 0 || elapsed > limit) {
 			t.Fatalf("SEGMENT-FORWARD-1: wait=%s elapsed=%s, expected a dial within %s", wait, elapsed, limit)
 		}
 		if logs[1].isClosed {
-			f.clock.advance(wait)
+			f.clock.advanceTime(wait)
 		}
 	}
 	f.expectForwarded("second dial", logs, [5]int{1, 1, 1, 1, 0})
@@ -71,15 +71,15 @@ func TestOrphanedTransferIsForwardedAgainInTheSameSlot(t *testing.T) {
 		f := newStreamingFixture(t, 16)
 		logs, transfers := f.addRoutes(), signTransfers(f.NewSender(0), 1)
 		parent := f.importInitial(f.Genesis, 1)
-		f.submit(transfers)
+		f.submitTransfers(transfers)
 		f.expectForwarded(name+": accepted", logs, [5]int{1, 1, 1, 1, 0})
-		f.Import(f.core.chain, f.ExtendSegment(parent, transfers...))
-		f.clock.advance(f.core.chain.GetSegmentInterval())
+		f.ImportBlocks(f.core.chain, f.ExtendSegment(parent, transfers...))
+		f.clock.advanceTime(f.core.chain.GetSegmentInterval())
 		if runsBetweenImports {
 			f.expectForwarded(name+": included", logs, [5]int{})
 		}
-		viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), types.BlockBody{Certificates: []types.Certificate{f.Certify(parent)}})
-		f.Import(f.core.chain, viewChange)
+		viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(parent)}})
+		f.ImportBlocks(f.core.chain, viewChange)
 		if head := f.core.chain.GetView().Head; head.Root != viewChange.Root {
 			t.Fatalf("head_position=%d, expected the view change", head.Header.Position)
 		}
@@ -96,13 +96,13 @@ func TestUncertifiedOwnBlockIsPushedToLinksThatOpenLater(t *testing.T) {
 		}
 	}
 	f.openLinks(1)
-	first := f.Extend(f.Genesis, 1, types.BlockBody{})
+	first := f.ExtendChain(f.Genesis, 1, types.BlockBody{})
 	f.core.SubmitBlock(first.Block, true)
 	expectPushes("open link", 1)
 	f.openLinks(1, 2, 2, 0, 0)
 	f.core.HandleLinkState(f.links[4], 2)
 	expectPushes("new links", 0, 0, 1, 0, 1, 1)
-	f.deliver(f.Certify(first))
+	f.deliverCertificate(f.CertifyBlock(first))
 	f.openLinks(3)
 	expectPushes("certified block", make([]int, 7)...)
 }

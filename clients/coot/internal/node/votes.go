@@ -87,12 +87,12 @@ func (s *voteService) runAction(action grid.Action) {
 		})
 	case grid.BanOrigin:
 		if action.Origin.IsSigner() {
-			n.signers.Ban(action.Origin, action.Cause)
+			n.signers.BanSigner(action.Origin, action.Cause)
 		} else {
 			n.BanLink(action.Origin, action.Cause)
 		}
 	case grid.PublishEvidence:
-		n.StartJob(func() { n.Submit(gossip.TopicVoteEvidence, types.Encode(action.Evidence)) })
+		n.StartJob(func() { n.SubmitMessage(gossip.TopicVoteEvidence, types.Encode(action.Evidence)) })
 	case grid.ReportVote:
 		n.signers.ReportVote(action.Signer, action.Vote)
 	case grid.ReportInvalidVote:

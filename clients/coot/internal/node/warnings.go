@@ -30,8 +30,8 @@ type repeatedWarning struct {
 	loggedSlot int64
 }
 
-// update reports whether the warning is due.
-func (w *repeatedWarning) update(isActive bool, slot, intervalSlots int64) bool {
+// takeDueWarning reports whether the warning is due.
+func (w *repeatedWarning) takeDueWarning(isActive bool, slot, intervalSlots int64) bool {
 	isDue := isActive && (!w.isActive || slot >= w.loggedSlot+intervalSlots || slot < w.loggedSlot)
 	w.isActive = isActive
 	if isDue {
@@ -67,12 +67,12 @@ func (n *node) logWarnings() {
 	view, network, warnings := n.core.chain.GetView(), n.core.network, &n.warnings
 	head, isReady := view.HeadState, n.core.IsReady()
 	slot, epochSlots := n.core.getClockSlot(), int64(network.SlotsPerEpoch)
-	if warnings.upgrade.update(head.UpgradeVersion > types.HighestVersion, slot, epochSlots) {
+	if warnings.upgrade.takeDueWarning(head.UpgradeVersion > types.HighestVersion, slot, epochSlots) {
 		n.logger.Warn("an upgrade is scheduled to a protocol version that this program lacks",
 			"version", head.UpgradeVersion, "epoch", network.GetEpoch(head.UpgradeSlot))
 	}
 	expiryTime := time.Unix(int64(min(n.identity.GetCredential().Credential.ExpiryTime, 1<<40)), 0).UTC()
-	if warnings.expiry.update(isReady && expiryTime.Sub(n.core.clock.Now()) < expiryWarningTime, slot, epochSlots) {
+	if warnings.expiry.takeDueWarning(isReady && expiryTime.Sub(n.core.clock.Now()) < expiryWarningTime, slot, epochSlots) {
 		n.logger.Warn("the credential expires soon", "expiry_time", expiryTime)
 	}
 
@@ -86,12 +86,12 @@ func (n *node) logWarnings() {
 		}
 	}
 	attributes := []any{"members", strings.Join(names, ", "), "voting_stake_ratio", summary.GetVotingRatio()}
-	if warnings.absence.update(isReady && len(names) > 0, slot, intervalSlots) {
+	if warnings.absence.takeDueWarning(isReady && len(names) > 0, slot, intervalSlots) {
 		warnings.absentMembers = names
 		n.logger.Warn("groups are not voting", attributes...)
 	}
 	isStalled := summary.PreventsQuorum() || int64(head.Justified.Position.GetSlot()) < slot-stallWarningSlots
-	if warnings.stall.update(isReady && isStalled, slot, epochSlots) {
+	if warnings.stall.takeDueWarning(isReady && isStalled, slot, epochSlots) {
 		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.GetSlot())...)
 	}
 }

@@ -69,7 +69,7 @@ func (n *Network) checkCredential(current *remote, own syncState) {
 	err := n.Identity.CheckCredential(&current.holder)
 	switch code := types.GetCode(err); {
 	case err == nil && current.state != sessionAuthenticated:
-		n.admit(current)
+		n.admitPeer(current)
 	case code == types.CodeUnknownMember && n.isDeparting(current, own):
 		current.member = current.holder.Signed.Credential.Member
 		n.setSessionState(current, sessionDeparting)
@@ -127,7 +127,7 @@ func (n *Network) isDeparting(current *remote, own syncState) bool {
 		!n.refusesMember(member, current.client) && n.Identity.CheckCredential(&holder) == nil
 }
 
-func (n *Network) admit(current *remote) {
+func (n *Network) admitPeer(current *remote) {
 	member := current.hello.Credential.Credential.Member
 	if n.refusesMember(member, current.client) {
 		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation,
@@ -224,7 +224,7 @@ func (n *Network) CheckPeers() {
 	for _, current := range n.peers {
 		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(timing.SessionSilence)
 		if n.Identity.IsBlocked(current.key) || isSilent {
-			n.disconnect(current)
+			n.disconnectPeer(current)
 		} else if current.hello != nil {
 			n.checkCredential(current, own)
 		}

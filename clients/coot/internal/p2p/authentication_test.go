@@ -22,7 +22,7 @@ func TestRemovedMemberIsServedOnlyWithinOnePeriodOfReadiness(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			genesis := testchain.New(t, 1, 1)
-			blockChain := genesis.Open(new(memstore.Store), chain.Options{})
+			blockChain := genesis.OpenChain(new(memstore.Store), chain.Options{})
 			peers := &Network{config: &genesis.Config}
 			peers.Identity = &wire.Identity{IdentityOptions: wire.IdentityOptions{Chain: blockChain, Clock: genesis.Clock}}
 			peers.updateDepartures(test.before)
@@ -36,7 +36,7 @@ func TestRemovedMemberIsServedOnlyWithinOnePeriodOfReadiness(t *testing.T) {
 }
 
 func TestDefaultInboundLimitFollowsTheMembers(t *testing.T) {
-	blockChain := testchain.New(t, 1, 1).Open(new(memstore.Store), chain.Options{})
+	blockChain := testchain.New(t, 1, 1).OpenChain(new(memstore.Store), chain.Options{})
 	members := blockChain.GetView().HeadState.Members
 	members[1].IsActive = false
 	for expected, options := range map[int]Options{0: {IsMaxPeersFixed: true}, len(members) - 1: {}, 48: {MaxPeers: 48}} {

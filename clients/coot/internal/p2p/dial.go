@@ -213,7 +213,7 @@ func (n *Network) dialPeer(entry *types.PeerEntry) error {
 	// A forced direct dial bypasses libp2p's backoff.
 	connection, err := n.host.Network().DialPeer(network.WithForceDirectDial(ctx, "NET-PEERS-2"), id)
 	if err == nil {
-		n.attach(connection)
+		n.attachConnection(connection)
 	}
 	return err
 }

@@ -94,7 +94,7 @@ func (n *Network) saveBook() {
 }
 
 func (n *Network) requestPeers(key types.EdKey, member uint64) {
-	_ = n.Request(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestPeers}, Peer: key, HandleData: func(payload []byte) error {
+	_ = n.SendRequest(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestPeers}, Peer: key, HandleData: func(payload []byte) error {
 		sample, err := wire.Decode[types.PeerEntries](payload)
 		if err != nil {
 			return err

@@ -68,10 +68,10 @@ type Node interface {
 	ProbePeer(ctx context.Context, status wire.PeerStatus) bool
 	// HandleStatus is called after a status has arrived. It must not block.
 	HandleStatus(status *types.Status)
-	// HandleLooseCertificate takes session frame 6. Its error wraps wire.ErrInvalid.
-	HandleLooseCertificate(sender types.EdKey, payload []byte) error
-	// EncodeLooseCertificate returns the payload of session frame 6, or nil if none is due.
-	EncodeLooseCertificate() []byte
+	// HandleUnincludedCertificate takes session frame 6. Its error wraps wire.ErrInvalid.
+	HandleUnincludedCertificate(sender types.EdKey, payload []byte) error
+	// EncodeUnincludedCertificate returns the payload of session frame 6, or nil if none is due.
+	EncodeUnincludedCertificate() []byte
 	// IsWithholding is true only under fault injection.
 	IsWithholding() bool
 	// Serve answers a request other than peers.
@@ -211,8 +211,8 @@ func (n *Network) Start() error {
 	n.host.SetStreamHandler(requestProtocol, n.serveRequest)
 	n.host.SetStreamHandler(partsProtocol, n.readParts)
 	n.host.Network().Notify(&network.NotifyBundle{
-		ConnectedF:    func(_ network.Network, connection network.Conn) { n.attach(connection) },
-		DisconnectedF: func(_ network.Network, connection network.Conn) { n.detach(connection) },
+		ConnectedF:    func(_ network.Network, connection network.Conn) { n.attachConnection(connection) },
+		DisconnectedF: func(_ network.Network, connection network.Conn) { n.detachConnection(connection) },
 	})
 	address, err := ToMultiaddr(n.ListenAddress)
 	if err == nil {

@@ -59,10 +59,10 @@ func (*testNode) CountBan() {}
 
 func (n *testNode) HandleAssembledBlock(block *types.Block) { n.assembled <- block }
 
-func (n *testNode) CountGossip(_, _ string)                        {}
-func (*testNode) EncodeLooseCertificate() []byte                   { return nil }
-func (*testNode) HandleLooseCertificate(types.EdKey, []byte) error { return nil }
-func (*testNode) IsWithholding() bool                              { return false }
+func (n *testNode) CountGossip(_, _ string)                             {}
+func (*testNode) EncodeUnincludedCertificate() []byte                   { return nil }
+func (*testNode) HandleUnincludedCertificate(types.EdKey, []byte) error { return nil }
+func (*testNode) IsWithholding() bool                                   { return false }
 
 func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
 	return gossip.Result{Verdict: gossip.Accept}
@@ -77,7 +77,7 @@ func startMemberNode(t testing.TB, genesis *testchain.Network, member, keyNumber
 	signed := genesis.SignCredential(types.Credential{Member: member, Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber)}, 1<<32+member)
 	node := &testNode{assembled: make(chan *types.Block, 1)}
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
-		Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
+		Chain: genesis.OpenChain(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
 		ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{signed}, nil },
 		IsBlocked:       func(types.EdKey) bool { return false },
 	})

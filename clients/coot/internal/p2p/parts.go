@@ -44,10 +44,10 @@ func (n *Network) handlePartSet(current *remote, kind uint8, payload []byte) err
 		return err
 	}
 	unlock := n.lock()
-	frameCount := current.partSetCounter.increment(n.getClockSlot())
+	frameCount := current.partSetCounter.incrementCount(n.getClockSlot())
 	unlock()
 	if frameCount == maxPartSetsPerSlot+1 {
-		n.penalize(current, minorPenalty, fmt.Errorf("PART-VERIFY-1: more than %d PartSet frames in one slot", maxPartSetsPerSlot))
+		n.penalizePeer(current, minorPenalty, fmt.Errorf("PART-VERIFY-1: more than %d PartSet frames in one slot", maxPartSetsPerSlot))
 	}
 	if kind == wire.KindPartHave {
 		n.Exchange.HandleHave(current.parts, set)
@@ -94,7 +94,7 @@ func (n *Network) writePart(current *remote, stream network.Stream, part *types.
 // readParts implements the receiving side of PART-STREAM-1.
 func (n *Network) readParts(stream network.Stream) {
 	defer func() { _ = stream.Reset() }()
-	current := n.attach(stream.Conn())
+	current := n.attachConnection(stream.Conn())
 	if current == nil {
 		return
 	}
@@ -104,7 +104,7 @@ func (n *Network) readParts(stream network.Stream) {
 		err = n.readPart(current, stream)
 	}
 	if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(current, banPenalty, err)
+		n.penalizePeer(current, banPenalty, err)
 	}
 }
 

@@ -86,8 +86,8 @@ func (r *remote) wakeSessions() {
 	}
 }
 
-// attach registers a connection, once, and starts its session. It returns nil for a closed connection.
-func (n *Network) attach(connection network.Conn) *remote {
+// attachConnection registers a connection, once, and starts its session. It returns nil for a closed connection.
+func (n *Network) attachConnection(connection network.Conn) *remote {
 	defer n.lock()()
 	if connection.IsClosed() {
 		return nil
@@ -112,7 +112,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 		current.helloTimer = time.AfterFunc(wire.HelloTimeout, func() {
 			defer n.lock()()
 			if created.helloStreams == 0 {
-				n.disconnect(created)
+				n.disconnectPeer(created)
 			}
 		})
 		n.peers[id] = current
@@ -135,7 +135,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 	return current
 }
 
-func (n *Network) detach(connection network.Conn) {
+func (n *Network) detachConnection(connection network.Conn) {
 	n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
 	defer n.lock()()
 	current := n.peers[connection.RemotePeer()]
@@ -153,8 +153,8 @@ func (n *Network) detach(connection network.Conn) {
 	}
 }
 
-// disconnect closes a peer's connections without a goodbye.
-func (n *Network) disconnect(current *remote) {
+// disconnectPeer closes a peer's connections without a goodbye.
+func (n *Network) disconnectPeer(current *remote) {
 	n.setSessionState(current, sessionClosing)
 	for connection := range current.sessions {
 		go connection.Close()
@@ -167,7 +167,7 @@ func (n *Network) closeWithGoodbye(current *remote, goodbye *types.Goodbye) {
 		n.setSessionState(current, sessionClosing)
 		time.AfterFunc(goodbyeTimeout, func() {
 			defer n.lock()()
-			n.disconnect(current)
+			n.disconnectPeer(current)
 		})
 	}
 }

@@ -33,8 +33,8 @@ const (
 	throttledPieceBytes = limits.MinProgressBytes / 2
 )
 
-// Request implements syncer.Network and REQ-LIMIT-3.
-func (n *Network) Request(ctx context.Context, request *wire.Request) error {
+// SendRequest implements syncer.Network and REQ-LIMIT-3.
+func (n *Network) SendRequest(ctx context.Context, request *wire.Request) error {
 	key := request.Peer
 	unlock := n.lock()
 	current := n.peers[toPeerID(key)]
@@ -56,7 +56,7 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 	} else if errors.Is(err, wire.ErrStop) {
 		return nil
 	} else if errors.Is(err, wire.ErrInvalid) && !isProbe { // A failed probe ends with the credential's goodbye.
-		n.penalize(current, banPenalty, err)
+		n.penalizePeer(current, banPenalty, err)
 	} else if err != nil && !n.hasOpenConnection(current) {
 		return fmt.Errorf("%w: %w", wire.ErrDisconnected, err)
 	}
@@ -129,7 +129,7 @@ func (n *Network) readResponseFrame(reader io.Reader, request *wire.Request, can
 // neither can starve the others (REQ-LIMIT-2).
 func (n *Network) serveRequest(stream network.Stream) {
 	err := errors.New("the connection is closed")
-	current := n.attach(stream.Conn())
+	current := n.attachConnection(stream.Conn())
 	if current != nil {
 		unlock := n.lock()
 		current.openRequests++
@@ -160,7 +160,7 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 	_ = stream.SetReadDeadline(time.Now().Add(idleReaderTimeout))
 	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
 	if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(current, banPenalty, err)
+		n.penalizePeer(current, banPenalty, err)
 	}
 	if err != nil {
 		return err

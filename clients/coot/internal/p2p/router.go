@@ -90,7 +90,7 @@ func newRouter(n *Network) (r *router, err error) {
 		if err != nil {
 			return nil, err
 		}
-		err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages))
+		err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validateMessage, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages))
 		if err != nil {
 			return nil, err
 		}
@@ -135,7 +135,7 @@ func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
 	return nil
 }
 
-func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message) pubsub.ValidationResult {
+func (r *router) validateMessage(_ context.Context, id peer.ID, message *pubsub.Message) pubsub.ValidationResult {
 	if id == r.network.host.ID() {
 		return pubsub.ValidationAccept // The publisher has validated it.
 	}
@@ -144,7 +144,7 @@ func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message
 	key, _ := toNodeKey(id)
 	result := r.network.Node.ValidateGossip(key, r.getName(message.Message), message.Data)
 	if result.Verdict == gossip.Reject && reserved.sender != nil {
-		r.network.penalize(reserved.sender, minorPenalty, result.Cause)
+		r.network.penalizePeer(reserved.sender, minorPenalty, result.Cause)
 	}
 	return [...]pubsub.ValidationResult{gossip.Accept: pubsub.ValidationAccept,
 		gossip.Ignore: pubsub.ValidationIgnore, gossip.Reject: pubsub.ValidationReject}[result.Verdict]
@@ -178,8 +178,8 @@ func (n *Network) CountSubscriptions() int {
 	return len(n.router.relays)
 }
 
-// Publish publishes a message that the caller has validated.
-func (n *Network) Publish(topic string, data []byte) error {
+// PublishMessage publishes a message that the caller has validated.
+func (n *Network) PublishMessage(topic string, data []byte) error {
 	return n.router.topics[topic].Publish(n.ctx, data)
 }
 

@@ -29,7 +29,7 @@ type slotCounter struct {
 	count int
 }
 
-func (c *slotCounter) increment(slot int64) int {
+func (c *slotCounter) incrementCount(slot int64) int {
 	if slot != c.slot {
 		*c = slotCounter{slot: slot}
 	}
@@ -57,8 +57,8 @@ func newScoreBoard(timeSource clock.Clock, slot time.Duration) *scoreBoard {
 	return &scoreBoard{clock: timeSource, slot: slot, scores: limits.NewCache[types.EdKey, score](maxScores)}
 }
 
-// add reports whether the penalty starts a ban.
-func (b *scoreBoard) add(key types.EdKey, member uint64, client string, points int) (isNewBan bool) {
+// addPenalty reports whether the penalty starts a ban.
+func (b *scoreBoard) addPenalty(key types.EdKey, member uint64, client string, points int) (isNewBan bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := b.clock.Elapsed()
@@ -95,8 +95,8 @@ func (n *Network) refusesMember(member uint64, client string) bool {
 	return wire.IsPenaltyExtended(bannedClients, maxBannedKeys, client) && member != n.Identity.GetMember()
 }
 
-// penalize adds to a peer's penalty. The caller does not hold the lock.
-func (n *Network) penalize(current *remote, points int, cause error) {
+// penalizePeer adds to a peer's penalty. The caller does not hold the lock.
+func (n *Network) penalizePeer(current *remote, points int, cause error) {
 	n.Logger.Debug("penalizing a peer", "peer", current.key, "points", points, "error", cause)
 	defer n.lock()()
 	// Keys without a credential are free, and their entries would evict the real bans.
@@ -104,7 +104,7 @@ func (n *Network) penalize(current *remote, points int, cause error) {
 		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
 		return
 	}
-	if n.scores.add(current.key, current.member, current.client, points) {
+	if n.scores.addPenalty(current.key, current.member, current.client, points) {
 		n.Logger.Warn("banning a peer (NET-SCORE-1)", "peer", current.key, "error", cause)
 		n.Node.CountBan()
 		n.closeWithGoodbye(cmp.Or(n.peers[current.id], current), wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))

@@ -117,7 +117,7 @@ func (n *Network) writeStatus(stream io.Writer, backing []wire.Frame) error {
 		frames = append(frames, wire.Frame{Kind: wire.KindSynced})
 	}
 	frames = append(append(frames, backing...), wire.NewFrame(wire.KindStatus, status))
-	if certificate := n.Node.EncodeLooseCertificate(); certificate != nil {
+	if certificate := n.Node.EncodeUnincludedCertificate(); certificate != nil {
 		frames = append(frames, wire.Frame{Kind: wire.KindCertificate, Payload: certificate})
 	}
 
@@ -136,13 +136,13 @@ type sessionReader struct {
 // readSession returns when the stream ends or has an invalid frame, for which it bans the peer.
 func (n *Network) readSession(stream network.Stream) {
 	defer stream.Close()
-	session := sessionReader{Network: n, sender: n.attach(stream.Conn())}
+	session := sessionReader{Network: n, sender: n.attachConnection(stream.Conn())}
 	if session.sender == nil {
 		return
 	}
 	defer session.releaseHello()
 	if err := session.readFrames(bufio.NewReaderSize(stream, 512)); errors.Is(err, wire.ErrInvalid) {
-		n.penalize(session.sender, banPenalty, err)
+		n.penalizePeer(session.sender, banPenalty, err)
 	}
 }
 
@@ -164,7 +164,7 @@ func (r *sessionReader) handleFrame(kind uint8, payload []byte) error {
 	case kind == wire.KindGoodbye:
 		return r.handleGoodbye(r.sender, payload)
 	case kind == wire.KindCertificate && r.isAuthenticated(r.sender.id):
-		return r.Node.HandleLooseCertificate(r.sender.key, payload)
+		return r.Node.HandleUnincludedCertificate(r.sender.key, payload)
 	case r.hasHello:
 		return r.handleAnnouncement(kind, payload)
 	case kind == wire.KindHello:
@@ -242,6 +242,6 @@ func (n *Network) handleGoodbye(current *remote, payload []byte) error {
 		// The dial did not fail, so a node without a live peer need not wait a slot to ask for peers again.
 		n.backoffs.Add(backoffKey{current.key, string(current.hello.PeerAddress)}, current.connectedAt+min(dismissalDelay, n.config.GetDuration(timing.Slot)))
 	}
-	n.disconnect(current)
+	n.disconnectPeer(current)
 	return nil
 }

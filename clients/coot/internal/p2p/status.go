@@ -87,7 +87,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 		unlock()
 		return nil
 	}
-	isExcessive := current.statusCounter.increment(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
+	isExcessive := current.statusCounter.incrementCount(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
 	current.status, current.statusAt = status, n.getElapsed()
 	current.isEstablished = current.isEstablished || status.IsReady
 	current.statusSignal.Notify()
@@ -98,7 +98,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 	delete(n.discovery.unreachedBootNodes, current.key)
 	unlock()
 	if isExcessive {
-		n.penalize(current, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
+		n.penalizePeer(current, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
 	}
 	n.Exchange.HandleStatus(current.parts, status)
 	n.Node.HandleStatus(status)

@@ -80,7 +80,7 @@ func (w *Writer) Write(payload []byte) (written int, err error) {
 			w.sealPage()
 		}
 		if w.length == len(w.batch) {
-			err = w.flush()
+			err = w.flushPage()
 		}
 	}
 	return written, err
@@ -94,7 +94,7 @@ func (w *Writer) sealPage() {
 	w.length = (pageIndex + 1) * PageBytes
 }
 
-func (w *Writer) flush() error {
+func (w *Writer) flushPage() error {
 	_, err := w.file.WriteAt(w.batch[:w.length], w.firstPage*PageBytes)
 	w.firstPage, w.length = w.firstPage+int64(w.length/PageBytes), 0
 	return err
@@ -106,7 +106,7 @@ func (w *Writer) Finish() (nextPage int64, err error) {
 	if w.length%PageBytes > 0 {
 		w.sealPage()
 	}
-	err = w.flush()
+	err = w.flushPage()
 	return w.firstPage, err
 }
 

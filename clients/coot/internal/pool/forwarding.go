@@ -132,7 +132,7 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 			delete(pass.unsent, sender)
 		}
 		isTruncated = isTruncated || index < len(queue.items)
-		chains.add(queue.member, items[start:])
+		chains.addChain(queue.member, items[start:])
 	}
 	selected := chains.selectFairly(pass.slot, totalLimit-pass.sentCount)
 	transfers = slices.Grow(transfers, len(selected))

@@ -20,7 +20,7 @@ func TestPredecessorsAreHeld(t *testing.T) {
 	f.importBlock(tip, 2, own[3:5]...)
 	f.expectSubmission("pending pending", own[5:]...)
 	var logged []types.SignedTransfer
-	f.restart()
+	f.restartNode()
 	f.log.Scan(0, func(entry *pool.LogEntry) bool {
 		logged = append(logged, entry.Signed)
 		return true
@@ -30,26 +30,26 @@ func TestPredecessorsAreHeld(t *testing.T) {
 	}
 	tip = f.importBlock(f.importBlock(f.Genesis, 3), 4)
 	f.expectSelection(own...)
-	f.finalize(f.importBlock(tip, 5, f.NewSender(0).Sign(2, 5)))
+	f.finalizeBlock(f.importBlock(tip, 5, f.NewSender(0).SignTransfer(2, 5)))
 	f.expectStatuses("rejected/superseded rejected/superseded", own[3], own[6])
 }
 
 func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
 	f := newFixture(t, 8)
 	f.expectSubmission("pending pending pending pending", signMany(f.NewSender(0), 4)...)
-	tip := f.Extend(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
-	f.Import(f.chain, tip)
+	tip := f.ExtendChain(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
+	f.ImportBlocks(f.chain, tip)
 	rotated := f.NewSender(0)
 	rotated.Key = testchain.GetKey(99)
-	f.finalize(f.importBlock(tip, 2, rotated.Sign(2, 5)))
+	f.finalizeBlock(f.importBlock(tip, 2, rotated.SignTransfer(2, 5)))
 	f.expectSubmission("pending pending pending pending", signMany(f.NewSender(4), 4)...)
 }
 
 func TestEverySenderIsServedUnderABacklog(t *testing.T) {
 	const senderCount, blockLimit, slotCount = 12, 4, 20
 	f := &fixture{Network: testchain.New(t, senderCount*testchain.MemberCount, blockLimit), t: t, log: new(memstore.HeldLog)}
-	f.chain = f.Open(new(memstore.Store), chain.Options{})
-	f.restart()
+	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
+	f.restartNode()
 	for index := range uint64(senderCount) {
 		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", slotCount)), signMany(f.NewSender(index*testchain.MemberCount), slotCount)...)
 	}
@@ -69,7 +69,7 @@ func TestHaltedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
 	own := signMany(f.NewSender(0), 3)
 	f.expectSubmission("pending pending pending", own...)
 	next := f.ExtendCertified(f.importBlock(f.Genesis, 1, own[0]), own[1:]...)
-	f.Import(f.chain, next, f.ExtendCertified(next))
+	f.ImportBlocks(f.chain, next, f.ExtendCertified(next))
 	if actual := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 4, IsHalted: true}); !slices.Equal(actual, own[1:]) {
 		t.Fatalf("FORWARD-3: transfer_count=%d, expected the 2 unfinalized ones", len(actual))
 	}

@@ -108,9 +108,9 @@ func (l *markedLog) deletePassedVolume(volume uint32, finalized *chain.Entry) {
 	delete(l.passedBy, volume)
 }
 
-// Compact marks the volumes that the head has passed, and deletes those that the finalized nonces have passed (HOLD-2).
+// CompactLog marks the volumes that the head has passed, and deletes those that the finalized nonces have passed (HOLD-2).
 // Call it about once an epoch, from one goroutine.
-func (p *Pool) Compact() {
+func (p *Pool) CompactLog() {
 	p.log.Rotate()
 	volumes := p.log.ListVolumes()
 	for _, volume := range volumes[:len(volumes)-1] {

@@ -57,8 +57,8 @@ func (l *senderList) findNonce(nonce uint64) int {
 	return sort.Search(len(l.items), isAtLeast)
 }
 
-// find returns the first item with a nonce that matches, or nil. The list may be nil.
-func (l *senderList) find(nonce uint64, matches func(*item) bool) *item {
+// findItem returns the first item with a nonce that matches, or nil. The list may be nil.
+func (l *senderList) findItem(nonce uint64, matches func(*item) bool) *item {
 	if l == nil {
 		return nil
 	}
@@ -71,11 +71,11 @@ func (l *senderList) find(nonce uint64, matches func(*item) bool) *item {
 }
 
 func (l *senderList) findHash(nonce uint64, hash types.Root) *item {
-	return l.find(nonce, func(current *item) bool { return current.hash == hash })
+	return l.findItem(nonce, func(current *item) bool { return current.hash == hash })
 }
 
 func (l *senderList) hasVerified(signed *types.SignedTransfer, key *types.EdKey) bool {
-	return l != nil && l.key == *key && l.find(signed.Transfer.Nonce, func(current *item) bool { return current.SignedTransfer == *signed }) != nil
+	return l != nil && l.key == *key && l.findItem(signed.Transfer.Nonce, func(current *item) bool { return current.SignedTransfer == *signed }) != nil
 }
 
 // senderLists counts the items of each member.
@@ -180,7 +180,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 	}
 	p.setView(blockChain.GetView())
 	p.backlog.clockSlot = blockChain.Network.GetNonNegativeSlot(timeSource.Now())
-	p.reload(nil)
+	p.reloadQueues(nil)
 	return p
 }
 
@@ -224,7 +224,7 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 				p.markAllUnsent()
 			}
 			p.log.forgetOrphanedMarks(p.chain)
-			p.reload(nil)
+			p.reloadQueues(nil)
 		} else {
 			p.followHead(old.HeadState)
 		}
@@ -244,8 +244,8 @@ func (p *Pool) withLock(use func()) {
 	use()
 }
 
-// Maintain drops what the head has included and what the clock has made obsolete.
-func (p *Pool) Maintain() {
+// DropObsolete drops what the head has included and what the clock has made obsolete.
+func (p *Pool) DropObsolete() {
 	defer p.lockAndFollowHead()()
 	p.expireCandidates()
 }

@@ -24,13 +24,13 @@ type fixture struct {
 
 func newFixture(t *testing.T, limit int) *fixture {
 	f := &fixture{Network: testchain.New(t, 8, 8), t: t, log: new(memstore.HeldLog), limit: limit}
-	f.chain = f.Open(new(memstore.Store), chain.Options{})
-	f.restart()
+	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
+	f.restartNode()
 	return f
 }
 
-// restart loses what was not synced.
-func (f *fixture) restart() {
+// restartNode loses what was not synced.
+func (f *fixture) restartNode() {
 	f.log = f.log.CopyDurable()
 	f.pool = pool.New(f.chain, f.Clock, f.log, f.limit)
 	f.chain.Processor.DropVerified = f.pool.DropVerified
@@ -38,17 +38,17 @@ func (f *fixture) restart() {
 
 func (f *fixture) importBlock(parent *testchain.Tip, slot uint64, transfers ...types.SignedTransfer) *testchain.Tip {
 	f.t.Helper()
-	block := f.Extend(parent, slot, types.BlockBody{Transfers: transfers})
-	f.Import(f.chain, block)
-	f.pool.Maintain()
+	block := f.ExtendChain(parent, slot, types.BlockBody{Transfers: transfers})
+	f.ImportBlocks(f.chain, block)
+	f.pool.DropObsolete()
 	return block
 }
 
-// finalize imports two certified blocks, after which tip is finalized.
-func (f *fixture) finalize(tip *testchain.Tip) {
+// finalizeBlock imports two certified blocks, after which tip is finalized.
+func (f *fixture) finalizeBlock(tip *testchain.Tip) {
 	next := f.ExtendCertified(tip)
-	f.Import(f.chain, next, f.ExtendCertified(next))
-	f.pool.Compact()
+	f.ImportBlocks(f.chain, next, f.ExtendCertified(next))
+	f.pool.CompactLog()
 }
 
 func (f *fixture) expectAnswers(answers []pool.Answer, err error, expected string) {
@@ -64,7 +64,7 @@ func (f *fixture) expectAnswers(answers []pool.Answer, err error, expected strin
 
 func (f *fixture) expectSubmission(expected string, transfers ...types.SignedTransfer) {
 	f.t.Helper()
-	answers, err := f.pool.Submit(transfers)
+	answers, err := f.pool.SubmitTransfers(transfers)
 	f.expectAnswers(answers, err, expected)
 }
 
@@ -89,7 +89,7 @@ func (f *fixture) expectSelection(expected ...types.SignedTransfer) {
 
 func signMany(sender *testchain.Sender, count int) (transfers []types.SignedTransfer) {
 	for range count {
-		transfers = append(transfers, sender.Sign(1, 1))
+		transfers = append(transfers, sender.SignTransfer(1, 1))
 	}
 	return transfers
 }
@@ -98,16 +98,16 @@ func TestSubmissionCodes(t *testing.T) {
 	f := newFixture(t, 6)
 	own := signMany(f.NewSender(0), 4)
 	conflictingSender := f.NewSender(0)
-	conflicting, unlinked := conflictingSender.Sign(1, 2), conflictingSender.Sign(1, 2)
+	conflicting, unlinked := conflictingSender.SignTransfer(1, 2), conflictingSender.SignTransfer(1, 2)
 	forged := own[0]
 	forged.Signature[5] ^= 1
 	f.expectSubmission("unknown_sender bad_signature unknown_recipient nonce_gap pending pending nonce_conflict wrong_previous_hash pending pending pool_full",
-		f.NewSender(8).Sign(1, 1), forged, f.NewSender(1).Sign(8, 1), own[1], own[0], own[0], conflicting, unlinked, own[1], own[2], own[3])
-	f.restart() // What was acknowledged is durable (HOLD-1).
+		f.NewSender(8).SignTransfer(1, 1), forged, f.NewSender(1).SignTransfer(8, 1), own[1], own[0], own[0], conflicting, unlinked, own[1], own[2], own[3])
+	f.restartNode() // What was acknowledged is durable (HOLD-1).
 	f.expectStatuses("pending pending transfer_not_found", own[0], own[2], own[3])
 	tip := f.importBlock(f.Genesis, 1, own[0])
 	f.expectSubmission("included nonce_conflict pending", own[0], conflicting, own[3])
-	f.finalize(tip)
+	f.finalizeBlock(tip)
 	f.expectSubmission("settled settled nonce_reused", own[0], forged, conflicting)
 }
 
@@ -119,7 +119,7 @@ func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	for pair := range slices.Chunk(own, 2) {
 		f.expectSubmission("pending pending", pair...)
 		tip = f.importBlock(tip, tip.Header.GetSlot()+1, pair...)
-		f.pool.Compact()
+		f.pool.CompactLog()
 	}
 	f.expectSelection()
 	tip = f.Genesis
@@ -129,14 +129,14 @@ func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	// HOLD-2: memory has the first four, and the rest follow as the queue drains.
 	f.expectStatuses("pending pending", own[0], own[5])
 	f.expectSelection(own[:4]...)
-	f.expectSubmission("pending pool_full", own[5], sender.Sign(1, 1))
+	f.expectSubmission("pending pool_full", own[5], sender.SignTransfer(1, 1))
 	f.importBlock(tip, 8, own[:4]...)
 	f.expectSelection(own[4:]...)
 }
 
 func TestBacklogDrainsFromDiskWithoutStoppingOtherSenders(t *testing.T) {
 	f := newFixture(t, 1000)
-	bulk, other := signMany(f.NewSender(0), 50), f.NewSender(4).Sign(1, 1)
+	bulk, other := signMany(f.NewSender(0), 50), f.NewSender(4).SignTransfer(1, 1)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 52)), append(slices.Clone(bulk), bulk[49], other)...)
 	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes != 9 || f.pool.CountQueued() != 51 {
 		t.Fatalf("usage=%+v queued_count=%d, expected 9 of 51 in memory", usage, f.pool.CountQueued())
@@ -162,7 +162,7 @@ func TestMembersShareTheQueuesInMemory(t *testing.T) {
 		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 50)), transfers...)
 		expected[2*member], expected[2*member+1] = transfers[0], transfers[1]
 	}
-	f.restart()
+	f.restartNode()
 	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes > 3*len(expected) || f.pool.CountQueued() != 200 {
 		t.Fatalf("usage=%+v queued_count=%d, expected at most 24 of 200 in memory", usage, f.pool.CountQueued())
 	}
@@ -176,7 +176,7 @@ func TestLargeBatchKeepsItsOrderAcrossParts(t *testing.T) {
 	f.importBlock(f.Genesis, 1, own[0])
 	batch, expected := slices.Concat(own[1:], own[2000:2001], own[:1]), strings.Repeat("pending ", transferCount)+"included"
 	f.expectSubmission(expected, batch...)
-	f.restart()
+	f.restartNode()
 	f.expectStatuses(expected, batch...)
 	f.expectStatuses(strings.Repeat("included ", transferCount)+"pending", append(slices.Repeat(own[:1], transferCount), own[1])...)
 }
@@ -218,14 +218,14 @@ func TestImportDoesNotWaitForAReload(t *testing.T) {
 	own := signMany(f.NewSender(0), 2)
 	f.expectSubmission("pending pending", own...)
 	f.importBlock(f.Genesis, 1, own...)
-	sideBlock := f.Extend(f.Genesis, 2, types.BlockBody{})
-	f.Import(f.chain, sideBlock)
+	sideBlock := f.ExtendChain(f.Genesis, 2, types.BlockBody{})
+	f.ImportBlocks(f.chain, sideBlock)
 	// This deadlocks if the import takes the pool's lock.
 	log.beforeScan = func() {
 		log.beforeScan = nil
-		f.Import(f.chain, f.Extend(sideBlock, 3, types.BlockBody{Transfers: slices.Clone(own[:1])}))
+		f.ImportBlocks(f.chain, f.ExtendChain(sideBlock, 3, types.BlockBody{Transfers: slices.Clone(own[:1])}))
 	}
-	f.pool.Maintain()
+	f.pool.DropObsolete()
 	f.expectStatuses("included pending", own...)
 	f.expectSelection(own[1])
 }
@@ -234,20 +234,20 @@ func TestSupersededChain(t *testing.T) {
 	f := newFixture(t, 100)
 	own, conflictingSender := signMany(f.NewSender(0), 3), f.NewSender(0)
 	f.expectSubmission("pending pending pending", own...)
-	tip := f.importBlock(f.Genesis, 1, conflictingSender.Sign(2, 5))
+	tip := f.importBlock(f.Genesis, 1, conflictingSender.SignTransfer(2, 5))
 	f.expectStatuses("pending pending pending", own...)
 	f.expectSelection()
-	f.finalize(tip)
-	f.restart()
+	f.finalizeBlock(tip)
+	f.restartNode()
 	f.expectStatuses("rejected/superseded rejected/superseded rejected/superseded", own...)
-	next := conflictingSender.Sign(2, 5)
+	next := conflictingSender.SignTransfer(2, 5)
 	f.expectSubmission("pending", next)
 	f.expectSelection(next)
 }
 
 func TestRetryOfAnIncludedTransferIsWrittenOnce(t *testing.T) {
 	f := newFixture(t, 100)
-	signed := f.NewSender(0).Sign(1, 1)
+	signed := f.NewSender(0).SignTransfer(1, 1)
 	f.importBlock(f.Genesis, 1, signed)
 	f.expectSubmission("included included", signed, signed)
 	f.expectSubmission("included", signed)
@@ -272,7 +272,7 @@ func TestCandidatesMergeInAnyOrder(t *testing.T) {
 
 func TestQueueIsTheLongestChain(t *testing.T) {
 	f := newFixture(t, 100)
-	short, long := f.NewSender(0).Sign(2, 9), signMany(f.NewSender(0), 2)
+	short, long := f.NewSender(0).SignTransfer(2, 9), signMany(f.NewSender(0), 2)
 	f.expectSubmission("pending", short)
 	f.importBlock(f.Genesis, 1, long[0])
 	// A log from before HOLD-5 can have a transfer without its predecessor.
@@ -289,18 +289,18 @@ func TestKeyRotationMakesTransfersStale(t *testing.T) {
 	f := newFixture(t, 100)
 	own, rotated := signMany(f.NewSender(0), 2), f.NewSender(0)
 	f.expectSubmission("pending pending", own...)
-	tip := f.Extend(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
-	f.Import(f.chain, tip)
+	tip := f.ExtendChain(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
+	f.ImportBlocks(f.chain, tip)
 	// HOLD-4: the cache of verified signatures includes the key, even before the pool has seen the new head.
-	if err := f.chain.Import(f.Extend(tip, 2, types.BlockBody{Transfers: own[:1]}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
+	if err := f.chain.ImportBlock(f.ExtendChain(tip, 2, types.BlockBody{Transfers: own[:1]}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
 		t.Fatalf("error=%v, expected bad_transfer_signature", err)
 	}
 	f.expectStatuses("pending/stale_key pending/stale_key", own...)
 	f.expectSelection()
 	rotated.Key = testchain.GetKey(99)
-	resigned := rotated.Sign(1, 1)
+	resigned := rotated.SignTransfer(1, 1)
 	f.expectSubmission("bad_signature pending", own[0], resigned)
-	f.restart()
+	f.restartNode()
 	f.expectStatuses("pending pending/stale_key", own...)
 	f.expectSelection(resigned)
 	f.importBlock(f.Genesis, 3)
@@ -309,10 +309,10 @@ func TestKeyRotationMakesTransfersStale(t *testing.T) {
 
 func TestVerifiedCacheIncludesTheSignature(t *testing.T) {
 	f := newFixture(t, 100)
-	signed := f.NewSender(0).Sign(1, 1)
+	signed := f.NewSender(0).SignTransfer(1, 1)
 	f.expectSubmission("pending", signed)
 	signed.Signature[40] ^= 1
-	if err := f.chain.Import(f.Extend(f.Genesis, 1,
+	if err := f.chain.ImportBlock(f.ExtendChain(f.Genesis, 1,
 		types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
 		t.Fatalf("error=%v, expected bad_transfer_signature", err)
 	}
@@ -330,7 +330,7 @@ func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
 	f.pool.AddCandidates(2, &types.TransferBatch{Slot: 2, Transfers: other})
 	f.expectSelection(slices.Concat(bulk[:6], other[:2])...)
 	f.Clock.Set(f.GetSlotStart(3))
-	f.pool.Maintain()
+	f.pool.DropObsolete()
 	f.expectSelection(other[:2]...)
 }
 
@@ -368,8 +368,8 @@ func TestEarlyForwardingLeavesRoomForTheResend(t *testing.T) {
 func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
 	const blockLimit, shareCount = 1500, 600
 	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
-	f.chain = f.Open(new(memstore.Store), chain.Options{})
-	f.restart()
+	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
+	f.restartNode()
 	own, other := signMany(f.NewSender(0), 3000), f.NewSender(1)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
 	tip := f.Genesis
@@ -386,8 +386,8 @@ func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
 func TestQueuesThatBlocksLeaveWaitingAreOfferedInDoublingShares(t *testing.T) {
 	const blockLimit = 1500
 	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
-	f.chain = f.Open(new(memstore.Store), chain.Options{})
-	f.restart()
+	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
+	f.restartNode()
 	own := signMany(f.NewSender(0), 1400)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
 	expectLimit := func(tip *testchain.Tip, expected int) {
@@ -442,10 +442,10 @@ func TestQueriesReportOnlyDurableTransfers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 100)
 			f.pool = pool.New(f.chain, f.Clock, &unsyncedLog{Log: f.log}, f.limit)
-			signed := f.NewSender(0).Sign(1, 1)
+			signed := f.NewSender(0).SignTransfer(1, 1)
 			f.expectSubmission("pending", signed)
 			runQuery(f, signed)
-			f.restart()
+			f.restartNode()
 			f.expectStatuses("pending", signed)
 		})
 	}

@@ -17,7 +17,7 @@ type heldBatch struct {
 	entries []LogEntry
 }
 
-func (b *heldBatch) flush() {
+func (b *heldBatch) flushEntries() {
 	if len(b.entries) > 0 {
 		b.log.Append(b.entries)
 		b.entries = b.entries[:0]
@@ -76,7 +76,7 @@ func (b *heldBatch) addIncluded(sender uint64, next, end link, account *state.Ac
 		}
 		b.entries = append(b.entries, entries...)
 		if len(b.entries) >= maxPartLength {
-			b.flush()
+			b.flushEntries()
 		}
 	}
 	return nil

@@ -85,8 +85,8 @@ func (q *queueSet) computeMemberShare() int {
 	})
 }
 
-// push appends the transfer that follows a sender's queue.
-func (q *queueSet) push(account *state.Account, added item) {
+// appendItem appends the transfer that follows a sender's queue.
+func (q *queueSet) appendItem(account *state.Account, added item) {
 	sender := added.Transfer.GetSender()
 	if q.overflows[sender] == nil && q.fitsInMemory(sender, account.Member) {
 		list := q.getList(sender, account)
@@ -106,7 +106,7 @@ func (q *queueSet) addOverflow(sender, member uint64, count int, first, tail lin
 	q.memberOverflowCounts[member] += count
 }
 
-func (q *queueSet) remove(sender uint64) {
+func (q *queueSet) removeSender(sender uint64) {
 	if list := q.lists[sender]; list != nil {
 		q.setItems(sender, list, nil)
 	}
@@ -163,11 +163,11 @@ func (p *Pool) followHead(previous *state.State) {
 		}
 	}
 	if len(changed) > 0 {
-		p.reload(changed)
+		p.reloadQueues(changed)
 	}
 	if hasFreeRoom && p.queues.overflowCount > 0 {
 		if unordered := p.refillQueues(); len(unordered) > 0 {
-			p.reload(unordered)
+			p.reloadQueues(unordered)
 		}
 	}
 }
@@ -181,6 +181,6 @@ func (p *Pool) recountStale(previous *state.State) {
 		}
 	}
 	if len(changed) > 0 {
-		p.reload(changed)
+		p.reloadQueues(changed)
 	}
 }

@@ -21,7 +21,7 @@ func TestQueuesAgreeWithARestartAfterEachBlock(t *testing.T) {
 		for range 150 {
 			index := random.Uint64N(1 + random.Uint64N(8))
 			senders[index] = cmp.Or(senders[index], f.NewSender(index))
-			signed := senders[index].Sign(1, 1)
+			signed := senders[index].SignTransfer(1, 1)
 			submitted[index] = append(submitted[index], signed)
 			f.expectSubmission("pending", signed)
 		}
@@ -35,7 +35,7 @@ func TestQueuesAgreeWithARestartAfterEachBlock(t *testing.T) {
 				remaining := submitted[index][min(len(submitted[index]), int(tip.State.Accounts.Get(index).Nonce)):]
 				transfers = remaining[:min(len(remaining), 8)]
 			case 1:
-				transfers = []types.SignedTransfer{f.NewSender(index).Sign(2, 2)}
+				transfers = []types.SignedTransfer{f.NewSender(index).SignTransfer(2, 2)}
 			}
 			tip = f.importBlock(tip, slot, transfers...)
 			if expected := pool.New(f.chain, f.Clock, f.log.CopyDurable(), f.limit).CountQueued(); f.pool.CountQueued() != expected {
@@ -55,24 +55,24 @@ func BenchmarkFollowHeadInABacklog(b *testing.B) {
 		if senders[index] == nil {
 			senders[index] = network.NewSender(index)
 		}
-		signed := senders[index].Sign(1, 1)
+		signed := senders[index].SignTransfer(1, 1)
 		log.Append([]pool.LogEntry{{Signed: signed, Hash: testchain.GetID(signed).Hash, Key: network.Genesis.State.Accounts.Get(index).PublicKey}})
 		if count%20_000 == 0 {
 			log.Rotate()
 		}
 	}
-	blockChain, tip := network.Open(new(memstore.Store), chain.Options{}), network.Genesis
+	blockChain, tip := network.OpenChain(new(memstore.Store), chain.Options{}), network.Genesis
 	held := pool.New(blockChain, network.Clock, log, 0)
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
 		slot := tip.Header.GetSlot() + 1
-		tip = network.Extend(tip, slot, types.BlockBody{Transfers: held.SelectForBlock(new(pool.Selection), tip.State, slot, 1000, nil).Transfers})
+		tip = network.ExtendChain(tip, slot, types.BlockBody{Transfers: held.SelectForBlock(new(pool.Selection), tip.State, slot, 1000, nil).Transfers})
 		if len(tip.Body.Transfers) == 0 {
 			b.Skip("the backlog has drained; use -benchtime 20x")
 		}
-		network.Import(blockChain, tip)
+		network.ImportBlocks(blockChain, tip)
 		b.StartTimer()
-		held.Maintain()
+		held.DropObsolete()
 	}
 }

@@ -21,8 +21,8 @@ type queueLoader struct {
 	sentSlots map[types.HashPrefix]uint64
 }
 
-// reload rebuilds the queues of some senders, or of all if senders is nil.
-func (p *Pool) reload(senders map[uint64]bool) {
+// reloadQueues rebuilds the queues of some senders, or of all if senders is nil.
+func (p *Pool) reloadQueues(senders map[uint64]bool) {
 	p.isScanningLog.Store(true)
 	defer p.isScanningLog.Store(false)
 	defer p.log.lock()()
@@ -52,7 +52,7 @@ func (p *Pool) readQueues(senders map[uint64]bool) {
 			}
 		}
 		if isSelected(sender) {
-			p.queues.remove(sender)
+			p.queues.removeSender(sender)
 		}
 	}
 	maps.DeleteFunc(p.irregular, func(sender uint64, _ irregularSender) bool { return isSelected(sender) })
@@ -63,7 +63,7 @@ func (p *Pool) readQueues(senders map[uint64]bool) {
 		transfer := &entry.Signed.Transfer
 		switch tail, isVerified := p.queues.getTail(transfer.GetSender(), account), entry.isVerifiedBy(account); {
 		case isVerified && getLink(transfer) == tail:
-			p.queues.push(account, r.makeItem(entry))
+			p.queues.appendItem(account, r.makeItem(entry))
 		case isVerified && transfer.Nonce < tail.nonce && len(repeated) < maxRepeatedRuns:
 			repeated.addEntry(entry, tail)
 		default:
@@ -142,10 +142,10 @@ func (r queueLoader) resolveBranches(senders map[uint64]bool) {
 		if len(longest) < len(edges) {
 			r.markIrregular(sender, true)
 		}
-		r.queues.remove(sender)
+		r.queues.removeSender(sender)
 		loadedCount := 0
 		for ; loadedCount < len(longest) && r.queues.fitsInMemory(sender, account.Member); loadedCount++ {
-			r.queues.push(account, item{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}})
+			r.queues.appendItem(account, item{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}})
 		}
 		for index, loaded := range longest[:loadedCount] {
 			targets[loaded.position] = &r.queues.lists[sender].items[index]

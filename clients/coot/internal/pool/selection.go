@@ -13,7 +13,7 @@ import (
 // memberChains has, for each member, one non-empty chain for each sender.
 type memberChains [][][]*item
 
-func (m memberChains) add(member uint64, chain []*item) {
+func (m memberChains) addChain(member uint64, chain []*item) {
 	if len(chain) > 0 {
 		m[member] = append(m[member], chain)
 	}
@@ -110,8 +110,8 @@ func (s *Selection) Append(batch types.HashedTransfers) {
 	s.Count += len(batch.Transfers)
 }
 
-// rebase keeps the longest prefix that is valid on another parent (PART-PREVIEW-2).
-func (s *Selection) rebase(parent *state.State) {
+// rebaseChains keeps the longest prefix that is valid on another parent (PART-PREVIEW-2).
+func (s *Selection) rebaseChains(parent *state.State) {
 	previous := *s
 	*s = Selection{parent: parent, tails: map[uint64]link{}}
 	for _, batch := range previous.Batches {
@@ -133,7 +133,7 @@ func (s *Selection) rebase(parent *state.State) {
 // Every returned signature has verified under the parent state's key. isExcluded, if not nil, names members to leave out.
 func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot uint64, limit int, isExcluded func(member uint64) bool) types.HashedTransfers {
 	if selection.parent != parent {
-		selection.rebase(parent)
+		selection.rebaseChains(parent)
 	}
 	limit -= selection.Count
 	isStreaming := p.IsStreaming()
@@ -166,8 +166,8 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 			end = min(end, start+max(0, senderSegmentShare-selectedCount))
 			excessCount += max(0, selectedCount-senderSegmentShare)
 		}
-		chains.add(account.Member, items[start:end])
-		bulkChains.add(account.Member, items[end:])
+		chains.addChain(account.Member, items[start:end])
+		bulkChains.addChain(account.Member, items[end:])
 	}
 	selected := chains.selectFairly(slot, limit)
 	// There is room only if every chain was taken whole, so the rest continues it.
@@ -192,7 +192,7 @@ func (p *Pool) truncateQueues(slot uint64, limit int) map[uint64]*senderList {
 		for index := range chain {
 			chain[index] = &queue.items[index]
 		}
-		chains.add(queue.member, chain)
+		chains.addChain(queue.member, chain)
 	}
 	for _, selected := range chains.selectFairly(slot, limit) {
 		sender := selected.Transfer.GetSender()
@@ -208,7 +208,7 @@ func (p *Pool) truncateQueues(slot uint64, limit int) map[uint64]*senderList {
 func findSuccessor(lists [2]*senderList, key types.EdKey, next link) *item {
 	for _, list := range lists {
 		if list != nil && list.key == key {
-			if found := list.find(next.nonce, func(current *item) bool { return current.Transfer.PreviousHash == next.previousHash }); found != nil {
+			if found := list.findItem(next.nonce, func(current *item) bool { return current.Transfer.PreviousHash == next.previousHash }); found != nil {
 				return found
 			}
 		}

@@ -22,8 +22,8 @@ type submission struct {
 	receivedAt time.Duration
 }
 
-// Submit checks and holds transfers in order (SUBMIT-2 to SUBMIT-9), and returns once what it acknowledges is durable (HOLD-1).
-func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err error) {
+// SubmitTransfers checks and holds transfers in order (SUBMIT-2 to SUBMIT-9), and returns once what it acknowledges is durable (HOLD-1).
+func (p *Pool) SubmitTransfers(transfers []types.SignedTransfer) (answers []Answer, err error) {
 	answers, submittedAt := make([]Answer, len(transfers)), p.clock.Elapsed()
 	// The parts have equal lengths, because FindInvalid may delay a short one.
 	partCount := (len(transfers) + maxPartLength - 1) / maxPartLength
@@ -123,7 +123,7 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer, submitted
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
 		current, isWritten := &submissions[index], false
-		answers[index], isWritten = p.accept(current, lookups[index], isOnDisk, held)
+		answers[index], isWritten = p.acceptTransfer(current, lookups[index], isOnDisk, held)
 		if isWritten && !lookups[index].isSame {
 			p.Arrivals.noteArrival(ids[index], submittedAt)
 		}
@@ -132,15 +132,15 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer, submitted
 			relinked[current.Signed.Transfer.GetSender()] = true
 		}
 	}
-	held.flush()
+	held.flushEntries()
 	if len(relinked) > 0 {
-		p.reload(relinked)
+		p.reloadQueues(relinked)
 	}
 	return nil
 }
 
-// accept answers one transfer and queues it if it is new. isWritten says that it was added to held.
-func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root]bool, held *heldBatch) (answer Answer, isWritten bool) {
+// acceptTransfer answers one transfer and queues it if it is new. isWritten says that it was added to held.
+func (p *Pool) acceptTransfer(current *submission, found lookup, isOnDisk map[types.Root]bool, held *heldBatch) (answer Answer, isWritten bool) {
 	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
 	id := current.getID()
 	refuse := func(code types.Code, format string, arguments ...any) (Answer, bool) {
@@ -200,7 +200,7 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	if err := held.addSubmission(current, account); err != nil {
 		return refuse(types.CodeSyncing, "%v", err)
 	}
-	p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash})
+	p.queues.appendItem(account, item{SignedTransfer: current.Signed, hash: current.Hash})
 	if p.queues.overflows[id.Sender] != nil {
 		isOnDisk[id.Hash] = true
 	}

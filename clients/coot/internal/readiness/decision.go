@@ -29,8 +29,8 @@ func becomeReady(reason string) Decision  { return Decision{IsReady: true, Reaso
 func keepSyncing(reason string) Decision  { return Decision{Reason: reason} }
 func waitForStake(reason string) Decision { return Decision{Reason: reason, LacksStake: true} }
 
-// Decide is evaluated after each pass of a syncing node, and at least in each slot for a ready one.
-func Decide(view *View) (decision Decision) {
+// DecideReadiness is evaluated after each pass of a syncing node, and at least in each slot for a ready one.
+func DecideReadiness(view *View) (decision Decision) {
 	isBehind := view.holdsWithoutAnyClient(func(peers []*Peer) bool { return 3*view.SumStake(peers, view.IsAhead) > view.getTotalStake() })
 	if view.IsReady {
 		decision = view.decideWhileReady(isBehind)
@@ -80,7 +80,7 @@ func (v *View) decideAfterPass(isBehind bool) Decision {
 	return v.decideUncertifiedHead()
 }
 
-// decideUncertifiedHead takes the members' word for the head, since no recent certificate vouches for it.
+// decideUncertifiedHead trusts the statuses of other members, since the head has no recent certificate.
 func (v *View) decideUncertifiedHead() Decision {
 	needsVouching := v.ArePeersConfigured && !v.IsAssumedSynced
 	switch {

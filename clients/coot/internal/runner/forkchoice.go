@@ -31,7 +31,7 @@ type isolatedNode struct {
 
 func (*isolatedNode) WaitForImport(types.Root) {}
 
-func (*isolatedNode) Submit(string, []byte) {}
+func (*isolatedNode) SubmitMessage(string, []byte) {}
 
 func (*isolatedNode) HandleRoute(*types.Route) {}
 
@@ -40,7 +40,7 @@ func (*isolatedNode) HandleManifest(*types.BlockManifest) {}
 func (*isolatedNode) HandlePreview(*types.Preview) {}
 
 func (n *isolatedNode) QueueImport(block *types.Block) func() {
-	return func() { _ = n.chain.Import(block) }
+	return func() { _ = n.chain.ImportBlock(block) }
 }
 
 func (n *isolatedNode) handleCertificate(encoded []byte) error {
@@ -65,7 +65,7 @@ func runForkChoice(in *input) (object, error) {
 		return nil, err
 	}
 	node, store := &isolatedNode{clock: clock.NewManual(genesis.GetSlotStart(0))}, new(memstore.Store)
-	chain.Initialize(store, genesis.Config, &genesis.block.Header, genesis.state)
+	chain.InitializeStore(store, genesis.Config, &genesis.block.Header, genesis.state)
 	node.chain, err = chain.Open(chain.Options{
 		Processor: genesis.Processor, Store: store, Clock: node.clock, Logger: slog.Default(),
 		LoadGenesis: func() (*state.State, error) { return genesis.state, nil },
@@ -77,7 +77,7 @@ func runForkChoice(in *input) (object, error) {
 	outputs := []object{}
 	for _, current := range in.Steps {
 		result := node.runStep(&current)
-		node.validator.Expire()
+		node.validator.ExpireMessages()
 		view := node.chain.GetView()
 		var highestSlot uint64
 		if view.Highest != nil {
@@ -100,7 +100,7 @@ func (n *isolatedNode) runStep(current *step) string {
 	case current.Block != nil:
 		block, err := types.DecodeBlock(*current.Block)
 		if err == nil {
-			err = n.chain.Import(block)
+			err = n.chain.ImportBlock(block)
 		}
 		return formatResult(err)
 	case current.Record != nil:
@@ -118,7 +118,7 @@ func (n *isolatedNode) runStep(current *step) string {
 		}
 		return fmt.Sprintf("%s:%d", proposal.Parent.Root, append(proposal.Certificates, types.Certificate{})[0].Data.Round)
 	}
-	result := n.validator.Validate(current.Topic, current.Data)
+	result := n.validator.ValidateMessage(current.Topic, current.Data)
 	if result.Effect != nil {
 		result.Effect()
 	}

@@ -172,7 +172,7 @@ func checkCredential(in *input) error {
 
 	holder := verify.CredentialHolder{Signed: *signed, Role: uint8(in.Role)}
 	copy(holder.Subject[:], in.Subject)
-	return holder.Check(current.Network, current.state, time.UnixMilli(int64(in.NowMs)))
+	return holder.CheckCredential(current.Network, current.state, time.UnixMilli(int64(in.NowMs)))
 }
 
 func checkRecord(in *input) error {

@@ -80,6 +80,6 @@ func runReadiness(in *input) (object, error) {
 			Latest: *peer.Latest.toReport(), Pass: peer.Pass.toReport(),
 		})
 	}
-	decision := readiness.Decide(view)
+	decision := readiness.DecideReadiness(view)
 	return object{"is_ready": decision.IsReady, "reason": decision.Reason, "is_behind": decision.IsBehind}, nil
 }

@@ -38,10 +38,10 @@ func (s *damagedStore) Fail(error) { s.hasFailed = true }
 
 func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	network, disk := testchain.New(t, 1, 1), new(damagedStore)
-	server, tip := Server{Chain: network.Open(disk, chain.Options{})}, network.Genesis
+	server, tip := Server{Chain: network.OpenChain(disk, chain.Options{})}, network.Genesis
 	for range 4 {
 		tip = network.ExtendCertified(tip)
-		network.Import(server.Chain, tip)
+		network.ImportBlocks(server.Chain, tip)
 	}
 	frameCount := 0
 	requestBlock := func(root types.Root) error {

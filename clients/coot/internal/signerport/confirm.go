@@ -75,7 +75,7 @@ func (s *Session) executeProposal(request *types.ConfirmRequest, blockRoot types
 		return err
 	}
 	block := draft.GetBlock()
-	if err := p.chain.Confirm(block); err != nil {
+	if err := p.chain.ConfirmBlock(block); err != nil {
 		return err
 	}
 	p.keepBlock(keptBlock{block, s, false})

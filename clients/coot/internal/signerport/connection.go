@@ -26,11 +26,11 @@ func (p *Port) Serve(connection *direct.Conn) error {
 	if err != nil {
 		return err
 	}
-	session, err := p.Attach(connection, connection.Key, connection.GetMember(), payload)
+	session, err := p.AttachSigner(connection, connection.Key, connection.GetMember(), payload)
 	if err != nil {
 		return err
 	}
-	defer session.Detach()
+	defer session.DetachSigner()
 	var tasks errgroup.Group
 	tasks.SetLimit(maxRunningTasks)
 	for err == nil {

@@ -42,11 +42,11 @@ type fenceFixture struct {
 func newFenceFixture(t *testing.T) *fenceFixture {
 	f := &fenceFixture{Network: testchain.New(t, 1, 1), t: t, node: &timedNode{new(countingNode), map[uint64]func(*types.Time){}}}
 	f.Clock.Set(f.GetSlotStart(clockSlot))
-	f.port = New(f.Open(new(memstore.Store), chain.Options{}), f.Clock, f.node, 1, slog.New(slog.DiscardHandler))
+	f.port = New(f.OpenChain(new(memstore.Store), chain.Options{}), f.Clock, f.node, 1, slog.New(slog.DiscardHandler))
 	return f
 }
 
-func (f *fenceFixture) attach() (*Session, *recordingConnection) {
+func (f *fenceFixture) attachSigner() (*Session, *recordingConnection) {
 	session, connection, err := attachSigner(f.port, 1)
 	if err != nil {
 		f.t.Fatal(err)
@@ -55,7 +55,7 @@ func (f *fenceFixture) attach() (*Session, *recordingConnection) {
 	return session, connection
 }
 
-func (f *fenceFixture) answer(member uint64, slot int64) {
+func (f *fenceFixture) answerTimeRequest(member uint64, slot int64) {
 	f.node.open[member](&types.Time{TimeMs: uint64(f.GetSlotStart(slot).UnixMilli())})
 }
 
@@ -71,40 +71,40 @@ func (f *fenceFixture) expectAnswered(connection *recordingConnection, slot int6
 // Bug 706: the signer's earlier process may have signed up to the peers' slot, which this node's clock has yet to reach.
 func TestSignerWaitsUntilASlowClockReachesThePeersTime(t *testing.T) {
 	f := newFenceFixture(t)
-	_, connection := f.attach()
-	f.answer(0, clockSlot+8)
-	f.answer(2, clockSlot+1000) // Member 3 never answers.
+	_, connection := f.attachSigner()
+	f.answerTimeRequest(0, clockSlot+8)
+	f.answerTimeRequest(2, clockSlot+1000) // Member 3 never answers.
 	f.expectAnswered(connection, clockSlot+7, false)
 	f.expectAnswered(connection, clockSlot+8, true)
 }
 
 func TestSignerWaitsWithoutATimeoutForOverAThirdOfTheStake(t *testing.T) {
 	f := newFenceFixture(t)
-	_, connection := f.attach()
+	_, connection := f.attachSigner()
 	f.node.open[0](nil)
 	f.expectAnswered(connection, clockSlot+1000, false)
-	f.answer(0, clockSlot)
+	f.answerTimeRequest(0, clockSlot)
 	f.expectAnswered(connection, clockSlot+1000, true)
 }
 
 func TestRequestFromBeforeTheAttachDoesNotCount(t *testing.T) {
 	f := newFenceFixture(t)
-	_, first := f.attach()
-	_, second := f.attach()
-	f.answer(0, clockSlot)
+	_, first := f.attachSigner()
+	_, second := f.attachSigner()
+	f.answerTimeRequest(0, clockSlot)
 	f.expectAnswered(first, clockSlot, true)
 	f.expectAnswered(second, clockSlot, false)
-	f.answer(0, clockSlot)
+	f.answerTimeRequest(0, clockSlot)
 	f.expectAnswered(second, clockSlot, true)
 }
 
 func TestSignerWaitsForTheHighestBlockOfAnyBranch(t *testing.T) {
 	f := newFenceFixture(t)
-	head := f.Extend(f.Genesis, 1, types.BlockBody{})
-	f.Import(f.port.chain, head, f.Extend(head, 2, types.BlockBody{}), f.Extend(f.Genesis, clockSlot+5, types.BlockBody{}))
+	head := f.ExtendChain(f.Genesis, 1, types.BlockBody{})
+	f.ImportBlocks(f.port.chain, head, f.ExtendChain(head, 2, types.BlockBody{}), f.ExtendChain(f.Genesis, clockSlot+5, types.BlockBody{}))
 	f.Clock.StepTo(f.GetSlotStart(clockSlot))
-	_, connection := f.attach()
-	f.answer(0, clockSlot)
+	_, connection := f.attachSigner()
+	f.answerTimeRequest(0, clockSlot)
 	f.expectAnswered(connection, clockSlot+4, false)
 	f.expectAnswered(connection, clockSlot+5, true)
 }
@@ -115,7 +115,7 @@ func TestNodeIsBackedOnlyByARecentSignerThatIsNotAhead(t *testing.T) {
 	if f.port.IsBacked() {
 		t.Fatal("SYNC-BACKING-1: is_backed=true without a signer")
 	}
-	session, _ := f.attach()
+	session, _ := f.attachSigner()
 	for _, test := range []struct {
 		lockSlot, headSlot uint64
 		ageSlots           float64

@@ -158,8 +158,8 @@ func (p *Port) ReportVote(origin grid.Origin, vote *types.PointVote) {
 	}
 }
 
-// Ban closes a signer's connections and refuses its key.
-func (p *Port) Ban(origin grid.Origin, cause error) {
+// BanSigner closes a signer's connections and refuses its key.
+func (p *Port) BanSigner(origin grid.Origin, cause error) {
 	p.logger.Warn("banning a signer (GRID-BAN-1)", "key", origin.Key, "error", cause)
 	unlock := p.lock()
 	p.bannedUntil[origin.Key] = p.clock.Elapsed() + p.chain.Network.GetDuration(timing.SignerBan)

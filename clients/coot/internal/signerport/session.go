@@ -33,8 +33,8 @@ type Session struct {
 	openRequest atomic.Pointer[types.SegmentRequest]
 }
 
-// Attach starts the session of a signer with a key and a member's credential, given its Attach frame.
-func (p *Port) Attach(connection Connection, key types.EdKey, member uint64, payload []byte) (*Session, error) {
+// AttachSigner starts the session of a signer with a key and a member's credential, given its Attach frame.
+func (p *Port) AttachSigner(connection Connection, key types.EdKey, member uint64, payload []byte) (*Session, error) {
 	attach, err := wire.Decode[types.Attach](payload)
 	if err != nil {
 		return nil, err
@@ -76,8 +76,8 @@ func (s *Session) checkGroup() error {
 	return err
 }
 
-// Detach ends a session after its tasks have returned.
-func (s *Session) Detach() {
+// DetachSigner ends a session after its tasks have returned.
+func (s *Session) DetachSigner() {
 	p := s.port
 	s.replaceRequest(nil)
 	p.node.HandleSignerDetached(s.origin)
@@ -140,7 +140,7 @@ func (s *Session) submitVote(payload []byte) error {
 		err = s.checkSigningGroup(submitted.Vote.GroupID)
 	}
 	if err != nil {
-		s.port.Ban(s.origin, err)
+		s.port.BanSigner(s.origin, err)
 	} else if s.port.isReady() {
 		s.port.node.SubmitVote(s.origin, submitted)
 	}
@@ -153,7 +153,7 @@ func (s *Session) makeRouteTask(payload []byte) (func(), error) {
 		return nil, err
 	}
 	if err := s.checkSigningGroup(signed.Route.GroupID); err != nil {
-		s.port.Ban(s.origin, err)
+		s.port.BanSigner(s.origin, err)
 		return nil, err
 	}
 	if !s.port.isReady() {

@@ -53,13 +53,13 @@ func (c *recordingConnection) CloseWithGoodbye(goodbye *types.Goodbye) { c.goodb
 func newPort(t *testing.T) (*Port, *countingNode) {
 	network, node := testchain.New(t, 1, 1), new(countingNode)
 	network.Clock.Set(network.GetSlotStart(clockSlot))
-	return New(network.Open(new(memstore.Store), chain.Options{}), network.Clock, node, 1, slog.New(slog.DiscardHandler)), node
+	return New(network.OpenChain(new(memstore.Store), chain.Options{}), network.Clock, node, 1, slog.New(slog.DiscardHandler)), node
 }
 
 // attachSigner attaches a signer of member 1, which owns group 1.
 func attachSigner(port *Port, groupID uint64) (*Session, *recordingConnection, error) {
 	connection := new(recordingConnection)
-	session, err := port.Attach(connection, types.EdKey{1}, 1, types.Encode(&types.Attach{GroupID: groupID}))
+	session, err := port.AttachSigner(connection, types.EdKey{1}, 1, types.Encode(&types.Attach{GroupID: groupID}))
 	return session, connection, err
 }
 

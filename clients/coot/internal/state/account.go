@@ -66,7 +66,7 @@ type AccountEditor struct {
 	isCopied []bool
 }
 
-func (l *AccountList) edit() *AccountEditor {
+func (l *AccountList) newEditor() *AccountEditor {
 	editor := l.ledgers.Edit()
 	return &AccountEditor{AccountList: AccountList{&editor.List, l.owners}, editor: editor}
 }
@@ -96,9 +96,9 @@ func (e *AccountEditor) appendChunks(chunkCount int, fillChunk func(chunk *Accou
 	parallel.RunRanges(chunkCount, chunksPerTask, chunksPerTask, func(start, end int) {
 		var buffer []byte
 		for index := start; index < end; index++ {
-			editor := new(newAccountList()).edit()
+			editor := new(newAccountList()).newEditor()
 			buffer, errs[index] = fillChunk(editor, index, buffer[:0])
-			chunks[index] = editor.commit()
+			chunks[index] = editor.commitAccounts()
 		}
 	})
 	if err := cmp.Or(errs...); err != nil {
@@ -124,7 +124,7 @@ func (e *AccountEditor) writeOwner(index uint64, owner Owner) {
 	*e.getOwner(index) = owner
 }
 
-func (e *AccountEditor) commit() AccountList {
+func (e *AccountEditor) commitAccounts() AccountList {
 	e.isCopied = nil
 	return AccountList{new(e.editor.Commit(e.hashAccounts)), e.owners}
 }

@@ -106,9 +106,9 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 		setValidators(editor, 0, chunk)
 		actual = new(editor.Commit(hashValidators)).GetSubtreeRoot(0, chunkHeight)
 	case accountList:
-		editor := new(newAccountList()).edit()
+		editor := new(newAccountList()).newEditor()
 		setAccounts(editor, 0, chunk)
-		actual = editor.commit().ledgers.GetSubtreeRoot(0, chunkHeight)
+		actual = editor.commitAccounts().ledgers.GetSubtreeRoot(0, chunkHeight)
 	default:
 		editor := new(referenceSchema.NewList()).Edit()
 		setWindow(editor, 0, chunk)

@@ -19,7 +19,7 @@ type Draft struct {
 
 // Edit returns a draft that starts equal to s.
 func (s *State) Edit() *Draft {
-	return &Draft{s.StateCore, s.Committee, s.Validators.Edit(), s.Accounts.edit(), s.References.Edit(), s.memberCaches, s}
+	return &Draft{s.StateCore, s.Committee, s.Validators.Edit(), s.Accounts.newEditor(), s.References.Edit(), s.memberCaches, s}
 }
 
 // SetSets replaces the validator sets.
@@ -31,7 +31,7 @@ func (d *Draft) SetSets(sets types.Sets, pendingPosition types.Position) {
 func (d *Draft) Commit() *State {
 	committed := *d.base
 	committed.StateCore, committed.Committee = d.StateCore, d.Committee
-	committed.Validators, committed.Accounts = d.Validators.Commit(hashValidators), d.Accounts.commit()
+	committed.Validators, committed.Accounts = d.Validators.Commit(hashValidators), d.Accounts.commitAccounts()
 	committed.References, committed.memberCaches = d.references.Commit(hashWindowEntries), d.memberCaches
 	if !isSameSlice(d.Members, d.base.Members) {
 		committed.membersRoot = computeMembersRoot(d.Members)

@@ -38,7 +38,7 @@ func NewGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	genesisState := draft.Commit()
 	var block types.SignedBlock
 	block.Header.BodyRoot = types.ComputeBodyRoot(&block.Body, nil)
-	genesisState.Summarize(&block.Header)
+	genesisState.FillHeader(&block.Header)
 	return genesisState, types.NewBlock(&block, nil), nil
 }
 

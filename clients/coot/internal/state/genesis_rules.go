@@ -30,7 +30,7 @@ var genesisRules = []genesisRule{
 // violation describes the first requirement of a rule that a genesis does not meet, or is empty.
 type violation struct{ detail string }
 
-func (v *violation) report(format string, arguments ...any) {
+func (v *violation) reportViolation(format string, arguments ...any) {
 	if v.detail == "" {
 		v.detail = fmt.Sprintf(format, arguments...)
 	}
@@ -38,14 +38,14 @@ func (v *violation) report(format string, arguments ...any) {
 
 func (v *violation) requireRange(name string, value, minimum, maximum uint64) {
 	if value < minimum || value > maximum {
-		v.report("%s=%d, expected %d..%d", name, value, minimum, maximum)
+		v.reportViolation("%s=%d, expected %d..%d", name, value, minimum, maximum)
 	}
 }
 
 // requireElementRange is requireRange for a field of a list's element.
 func (v *violation) requireElementRange(list string, index int, field string, value, minimum, maximum uint64) {
 	if value < minimum || value > maximum {
-		v.report("%s[%d].%s=%d, expected %d..%d", list, index, field, value, minimum, maximum)
+		v.reportViolation("%s[%d].%s=%d, expected %d..%d", list, index, field, value, minimum, maximum)
 	}
 }
 
@@ -70,7 +70,7 @@ func requireConfig(genesis *types.Genesis, found *violation) {
 	found.requireRange("vote_subnet_count", config.VoteSubnetCount, 1, 64)
 	found.requireRange("currency_decimals", uint64(config.CurrencyDecimals), 0, 18)
 	if config.SlotsPerCheckpoint == 0 || config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		found.report("slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+		found.reportViolation("slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	if genesis.Shape >= types.ShapeLedger {
 		found.requireRange("segment_interval_ms", genesis.SegmentIntervalMs, 1, config.SlotDurationMs)
@@ -82,7 +82,7 @@ func requireDistinctMembers(genesis *types.Genesis, found *violation) {
 	for index, member := range genesis.Members {
 		first := slices.IndexFunc(genesis.Members, func(other types.GenesisMember) bool { return other.PublicKey == member.PublicKey })
 		if first < index {
-			found.report("members[%d] repeats public_key=%s of members[%d]", index, member.PublicKey, first)
+			found.reportViolation("members[%d] repeats public_key=%s of members[%d]", index, member.PublicKey, first)
 		}
 	}
 }
@@ -97,7 +97,7 @@ func requireValidatorPartition(genesis *types.Genesis, found *violation) {
 		unassignedCount -= min(unassignedCount, group.ValidatorCount)
 	}
 	if unassignedCount > 0 {
-		found.report("the last %d of %d validators are in no group", unassignedCount, len(genesis.Validators))
+		found.reportViolation("the last %d of %d validators are in no group", unassignedCount, len(genesis.Validators))
 	}
 }
 
@@ -124,7 +124,7 @@ func requireBoundedSupply(genesis *types.Genesis, found *violation) {
 
 func requireShapeVersion(genesis *types.Genesis, found *violation) {
 	if expected := types.Version1 + uint64(genesis.Shape); genesis.Shape != types.ShapeBase && genesis.ProtocolVersion != expected {
-		found.report("protocol_version=%d, expected %d in this shape", genesis.ProtocolVersion, expected)
+		found.reportViolation("protocol_version=%d, expected %d in this shape", genesis.ProtocolVersion, expected)
 	}
 }
 
@@ -134,12 +134,12 @@ func requireStrongKeys(genesis *types.Genesis, found *violation) {
 	}
 	for index, member := range genesis.Members {
 		if edbatch.IsWeak(member.PublicKey) {
-			found.report("members[%d] has public_key=%s, which has small order or does not decode", index, member.PublicKey)
+			found.reportViolation("members[%d] has public_key=%s, which has small order or does not decode", index, member.PublicKey)
 		}
 	}
 	for index, account := range genesis.Accounts {
 		if edbatch.HasSmallOrder(account.PublicKey) {
-			found.report("accounts[%d] has public_key=%s, which has small order", index, account.PublicKey)
+			found.reportViolation("accounts[%d] has public_key=%s, which has small order", index, account.PublicKey)
 		}
 	}
 }

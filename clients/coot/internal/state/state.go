@@ -116,8 +116,8 @@ func combineRoots(shape types.Shape, coreRoot types.Root, listRoots [listCount]m
 // ComputeRecentRootsRoot returns root(recent_roots).
 func (s *State) ComputeRecentRootsRoot() types.Root { return types.ComputeRoot(&s.RecentRoots) }
 
-// Summarize sets the header fields that STF-POST-1 and STF-POST-2 check.
-func (s *State) Summarize(header *types.BlockHeader) {
+// FillHeader sets the header fields that STF-POST-1 and STF-POST-2 check.
+func (s *State) FillHeader(header *types.BlockHeader) {
 	header.StateRoot, header.Height, header.JustifiedPosition = s.ComputeRoot(), s.Height, s.Justified.Position
 	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, s.ComputeRecentRootsRoot()
 }

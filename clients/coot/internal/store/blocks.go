@@ -133,7 +133,7 @@ func (s *Store) scanBlocks(start recordlog.Position, visit func(recordlog.Positi
 }
 
 func (s *Store) indexBlock(position recordlog.Position, recordBytes int64, transfers []types.SignedTransfer, positions []uint32) error {
-	needsCompaction, err := s.index.Add(uint64(position), uint64(position.Advance(recordBytes)), transfers, positions)
+	needsCompaction, err := s.index.AddBlock(uint64(position), uint64(position.Advance(recordBytes)), transfers, positions)
 	if needsCompaction {
 		s.compaction.Notify()
 	}
@@ -159,19 +159,19 @@ func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
 		table = binary.LittleEndian.AppendUint32(table, position)
 	}
 	position, err := s.blocks.Append(prefix, block.EncodePrefix(), block.EncodedBody, table)
-	s.check(err)
-	s.check(s.indexBlock(position, int64(len(prefix)+block.CountBytes()+len(table)), transfers, positions))
+	s.failOnError(err)
+	s.failOnError(s.indexBlock(position, int64(len(prefix)+block.CountBytes()+len(table)), transfers, positions))
 	s.noteSlot(position, block.Header.GetSlot())
 	return uint64(position)
 }
 
 // SyncBlocks implements chain.Store.
-func (s *Store) SyncBlocks() { s.check(indexedLog{s.blocks}.Sync()) }
+func (s *Store) SyncBlocks() { s.failOnError(indexedLog{s.blocks}.Sync()) }
 
 // Commit implements chain.Store.
 func (s *Store) Commit(rows []chain.Row) {
 	end, err := s.blocks.Sync()
-	s.check(err)
+	s.failOnError(err)
 	s.putNumber(committedEndKey, uint64(end))
 	for _, volume := range s.takeVolumes(&s.deletedVolumes) {
 		s.deleteVolumeRows(volume)
@@ -186,7 +186,7 @@ func (s *Store) Commit(rows []chain.Row) {
 
 // VisitUncommittedBlocks implements chain.Store.
 func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint64)) {
-	s.check(s.scanBlocks(s.committedEnd, func(position recordlog.Position, record *blockRecord) error {
+	s.failOnError(s.scanBlocks(s.committedEnd, func(position recordlog.Position, record *blockRecord) error {
 		s.noteSlot(position, record.signedHeader.Header.GetSlot())
 		if record.kind == chain.KindImported {
 			visit(record.signedHeader, uint64(position))
@@ -234,7 +234,7 @@ func (s *Store) checkIndex(err error) {
 	if errors.Is(err, pagefile.ErrDamaged) && os.RemoveAll(s.getIndexDirectory()) == nil {
 		s.exit(fmt.Errorf("NODE-STORE-3: %w; the next start rebuilds the transfer index", err))
 	}
-	s.check(err)
+	s.failOnError(err)
 }
 
 func (s *Store) getIndexDirectory() string { return filepath.Join(s.chainDirectory, "index") }

@@ -56,7 +56,7 @@ func TestLostHeldRecordsAreRefused(t *testing.T) {
 	} {
 		t.Run(test.path, func(t *testing.T) {
 			f := newHeldVolumes(t)
-			f.close()
+			f.closeStore()
 			mustSucceed(t, test.damage(filepath.Join(f.directory, test.path)))
 			expectRefusal(t, f.directory)
 		})
@@ -68,7 +68,7 @@ func TestDeletedHeldVolumesAreNotDamage(t *testing.T) {
 	f.store.Held.Rotate()
 	f.store.Held.DeleteVolume(1)
 	f.store.Held.DeleteVolume(3)
-	f.restart()
+	f.restartNode()
 	if volumes := f.store.Held.ListVolumes(); !slices.Equal(volumes, []uint32{2, 4}) {
 		t.Fatalf("volumes=%v, expected [2 4]", volumes)
 	}
@@ -89,9 +89,9 @@ func TestLostChainDataIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-			f.extend(f.Genesis, f.newSenders(), 5, true, 1)
+			f.extendChain(f.Genesis, f.newSenders(), 5, true, 1)
 			f.store.flushRows()
-			f.close()
+			f.closeStore()
 			damageFile(t, filepath.Join(f.directory, "chain", "table.db"), damage)
 			expectRefusal(t, f.directory)
 		})
@@ -101,17 +101,17 @@ func TestLostChainDataIsRefused(t *testing.T) {
 func TestMissingBlockVolumeIsRefused(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	senders := f.newSenders()
-	blocks := f.extend(f.Genesis, senders, 3, true, 1)
+	blocks := f.extendChain(f.Genesis, senders, 3, true, 1)
 	mustSucceed(t, f.store.blocks.Rotate())
-	f.extend(getLast(blocks), senders, 3, true, 2)
-	f.close()
+	f.extendChain(getLast(blocks), senders, 3, true, 2)
+	f.closeStore()
 	mustSucceed(t, os.Remove(filepath.Join(f.directory, "chain", "blocks", "00000001.log")))
 	expectRefusal(t, f.directory)
 }
 
 func TestDamagedSnapshotIsReportedWhenServed(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 64, 16), chain.Options{})
-	tip := getLast(f.extend(f.Genesis, f.newSenders(), 20, true, 1))
+	tip := getLast(f.extendChain(f.Genesis, f.newSenders(), 20, true, 1))
 	f.store.SyncSnapshots()
 	older := f.chain.Tree.GetServedCheckpoints()[0]
 	path := snapshotFile{id: chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}}.getPath(f.store.directory)
@@ -121,7 +121,7 @@ func TestDamagedSnapshotIsReportedWhenServed(t *testing.T) {
 		if _, err := os.Stat(path); failure == nil || !errors.Is(err, os.ErrNotExist) {
 			t.Fatalf("NODE-STORE-3: failure=%v stat_error=%v, expected a fatal error and no file", failure, err)
 		}
-		f.restart()
+		f.restartNode()
 		f.expectHead(tip)
 	}()
 	if source, err := f.chain.States.OpenSnapshot(older); err == nil {
@@ -143,7 +143,7 @@ func TestUnreadableFileIsFatalWhenServed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+			blocks := f.extendChain(f.Genesis, f.newSenders(), 20, true, 1)
 			f.store.SyncSnapshots()
 			older := f.chain.Tree.GetServedCheckpoints()[0]
 			snapshotPath := snapshotFile{id: chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}}.getPath(f.store.directory)

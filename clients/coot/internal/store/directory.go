@@ -74,7 +74,8 @@ func checkClient(directory string) error {
 	}
 	name := strings.Trim(string(content), " \t\r\n\x00")
 	if name == "" {
-		return fmt.Errorf("NODE-STORE-1: %s is missing or empty, so datadir is damaged or not a store; if it is a store, write the name of the client that created it to that file", path)
+		return fmt.Errorf("NODE-STORE-1: %s is missing or empty, so datadir is damaged or not a store; "+
+			"if it is a store, write the name of the client that created it to that file", path)
 	}
 	if name != clientName {
 		return fmt.Errorf("NODE-STORE-1: %s names the client %.64q, expected %q", path, name, clientName)

@@ -33,7 +33,7 @@ func hasDelayedExtent(t *testing.T, path string) bool {
 
 func TestRestoredFilesAreSyncedAtOpen(t *testing.T) {
 	f := newHeldVolumes(t)
-	f.close()
+	f.closeStore()
 	backup := os.DirFS(f.directory)
 	f.directory = t.TempDir()
 	mustSucceed(t, os.CopyFS(f.directory, backup))
@@ -41,8 +41,8 @@ func TestRestoredFilesAreSyncedAtOpen(t *testing.T) {
 	if !hasDelayedExtent(t, path) {
 		t.Skip("the file system does not report delayed allocation")
 	}
-	f.open()
-	defer f.close()
+	f.openStore()
+	defer f.closeStore()
 	if hasDelayedExtent(t, path) {
 		t.Fatalf("NODE-STORE-1: %s is only in the page cache, expected it on disk", path)
 	}

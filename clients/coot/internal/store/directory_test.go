@@ -41,16 +41,16 @@ func TestDirectoryWithoutClientFileIsNotChanged(t *testing.T) {
 // Format 2 has no manifest, and one copy of the watermark, which may be in a deleted volume.
 func TestFormat2HeldLogIsMigrated(t *testing.T) {
 	f := newHeldVolumes(t)
-	f.close()
+	f.closeStore()
 	for _, name := range []string{"held/manifest", "held/00000002.log", "chain/watermark"} {
 		mustSucceed(t, os.Remove(filepath.Join(f.directory, name)))
 	}
 	for name, value := range map[string]uint64{"format": 2, "held/watermark": uint64(recordlog.GetVolumeStart(2)) + 1} {
 		mustSucceed(t, pagefile.Create(filepath.Join(f.directory, name), func(writer io.Writer) error { return binary.Write(writer, binary.LittleEndian, value) }))
 	}
-	f.open()
+	f.openStore()
 	volumes := f.store.Held.ListVolumes()
-	f.close()
+	f.closeStore()
 	if !slices.Equal(volumes, []uint32{1, 3}) {
 		t.Fatalf("volumes=%v, expected [1 3]", volumes)
 	}

@@ -27,11 +27,11 @@ func TestFailedBlocksAreFreedAtEvictionAndAtRestart(t *testing.T) {
 	f := newFixture(t, network, chain.Options{Processor: wrong})
 	sender, transfers := f.NewSender(0), make([]types.SignedTransfer, transferCount)
 	for index := range transfers {
-		transfers[index] = sender.Sign(1, 1)
+		transfers[index] = sender.SignTransfer(1, 1)
 	}
 	for slot := range uint64(blockCount) {
-		block := f.Extend(f.Genesis, slot+1, types.BlockBody{Transfers: transfers})
-		if err := f.chain.Import(block.Block); types.GetCode(err) != types.CodeWrongStateRoot {
+		block := f.ExtendChain(f.Genesis, slot+1, types.BlockBody{Transfers: transfers})
+		if err := f.chain.ImportBlock(block.Block); types.GetCode(err) != types.CodeWrongStateRoot {
 			t.Fatalf("error=%v, expected wrong_state_root", err)
 		}
 	}
@@ -42,7 +42,7 @@ func TestFailedBlocksAreFreedAtEvictionAndAtRestart(t *testing.T) {
 		}
 	}
 	expectAtMost(keptCount * blockBytes * 5 / 4)
-	f.restart()
+	f.restartNode()
 	expectAtMost(keptCount * blockBytes / 4)
 }
 

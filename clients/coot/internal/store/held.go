@@ -114,7 +114,7 @@ func (h *HeldLog) explainError(err error) error {
 	return fmt.Errorf("NODE-STORE-3: the log of held transfers: %w", err)
 }
 
-func (h *HeldLog) check(err error) {
+func (h *HeldLog) failOnError(err error) {
 	if err != nil {
 		h.exit(h.explainError(err))
 	}
@@ -128,7 +128,7 @@ func (h *HeldLog) Append(entries []pool.LogEntry) {
 		encoded = append(append(entry.Signed.AppendTo(encoded), entry.Hash[:]...), entry.Key[:]...)
 	}
 	_, err := h.log.Append(encoded)
-	h.check(err)
+	h.failOnError(err)
 }
 
 // Sync implements pool.Log.
@@ -141,11 +141,11 @@ func (h *HeldLog) Sync() {
 		return
 	}
 	end, err := h.log.Sync() // It also covers the callers that are waiting for syncMutex.
-	h.check(err)
+	h.failOnError(err)
 	if end.GetVolume() > recorded.GetVolume() {
-		h.check(h.writeManifest(h.listClosedEnds()))
+		h.failOnError(h.writeManifest(h.listClosedEnds()))
 	}
-	h.check(h.watermark.WriteValue(uint64(end)))
+	h.failOnError(h.watermark.WriteValue(uint64(end)))
 }
 
 // errStop ends a scan early.
@@ -171,13 +171,13 @@ func (h *HeldLog) Scan(volume uint32, visit func(*pool.LogEntry) bool) (isComple
 		return nil
 	})
 	if !errors.Is(err, errStop) {
-		h.check(err)
+		h.failOnError(err)
 	}
 	return err == nil
 }
 
 // Rotate implements pool.Log.
-func (h *HeldLog) Rotate() { h.check(h.log.Rotate()) }
+func (h *HeldLog) Rotate() { h.failOnError(h.log.Rotate()) }
 
 // ListVolumes implements pool.Log.
 func (h *HeldLog) ListVolumes() []uint32 { return h.log.ListVolumes() }
@@ -187,8 +187,8 @@ func (h *HeldLog) DeleteVolume(volume uint32) {
 	h.Sync() // The watermark leaves the volume.
 	h.syncMutex.Lock()
 	defer h.syncMutex.Unlock()
-	h.check(h.writeManifest(slices.DeleteFunc(h.listClosedEnds(), func(end recordlog.Position) bool { return end.GetVolume() == volume })))
-	h.check(h.log.DeleteVolume(volume))
+	h.failOnError(h.writeManifest(slices.DeleteFunc(h.listClosedEnds(), func(end recordlog.Position) bool { return end.GetVolume() == volume })))
+	h.failOnError(h.log.DeleteVolume(volume))
 }
 
 func (h *HeldLog) close() error { return errors.Join(h.log.Close(), h.watermark.Close()) }

@@ -163,9 +163,9 @@ func (j *journal) commitRows(rows []chain.Row) {
 	record.Number = j.commitCount + 1
 	_, appendErr := j.log.Append(types.Encode(record))
 	_, syncErr := j.log.Sync()
-	j.check(cmp.Or(appendErr, syncErr))
+	j.failOnError(cmp.Or(appendErr, syncErr))
 	// The watermark must never be ahead of the log, so the two fsyncs cannot overlap.
-	j.check(j.watermark.WriteValue(record.Number))
+	j.failOnError(j.watermark.WriteValue(record.Number))
 	j.applyRecord(record)
 	if len(j.layers.Load().recent) >= flushRowCount {
 		j.flushSignal.Notify()
@@ -184,7 +184,7 @@ func (j *journal) flushRows() {
 	j.layers.Store(&journalLayers{recent: j.layers.Load().recent})
 	j.commitMutex.Unlock()
 	for _, volume := range volumes {
-		j.check(j.log.DeleteVolume(volume))
+		j.failOnError(j.log.DeleteVolume(volume))
 	}
 }
 
@@ -192,13 +192,13 @@ func (j *journal) flushRows() {
 func (j *journal) startFlush() (rows []chain.Row, commitCount uint64, volumes []uint32) {
 	j.commitMutex.Lock()
 	defer j.commitMutex.Unlock()
-	j.check(j.log.Rotate())
+	j.failOnError(j.log.Rotate())
 	rows, volumes = j.layers.Load().recent, j.log.ListVolumes()
 	j.layers.Store(&journalLayers{flushing: rows})
 	return rows, j.commitCount, volumes[:len(volumes)-1]
 }
 
-func (j *journal) check(err error) {
+func (j *journal) failOnError(err error) {
 	if err != nil {
 		j.base.fail(err)
 	}

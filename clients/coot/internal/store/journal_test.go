@@ -66,8 +66,8 @@ func TestLostJournalCommitIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-			f.extend(f.Genesis, f.newSenders(), 5, true, 1)
-			f.close()
+			f.extendChain(f.Genesis, f.newSenders(), 5, true, 1)
+			f.closeStore()
 			mustSucceed(t, damage(filepath.Join(f.directory, "chain", "journal", "00000001.log")))
 			expectRefusal(t, f.directory)
 		})
@@ -81,12 +81,12 @@ func TestVoteRoundsAreDurableWithoutATransactionOfTheDatabase(t *testing.T) {
 	mustSucceed(t, err)
 	for range 5 {
 		tip = f.ExtendCertified(tip)
-		f.runRounds(tip, new(f.Certify(tip)), new(f.Finalize(tip)))
+		f.runRounds(tip, new(f.CertifyBlock(tip)), new(f.FinalizeBlock(tip)))
 	}
 	if after, err := os.ReadFile(databasePath); err != nil || !bytes.Equal(before, after) {
 		t.Errorf("table.db has changed (error=%v), expected only appends to the journal", err)
 	}
-	f.restart()
+	f.restartNode()
 	if view := f.chain.GetView(); view.Finalized.Root != tip.Root || view.Highest == nil || view.Highest.Data.BlockRoot != tip.Root {
 		t.Errorf("NODE-STORE-2: finalized_position=%d highest=%v after a crash, expected both at %d",
 			view.Finalized.Header.Position, view.Highest, tip.Header.Position)

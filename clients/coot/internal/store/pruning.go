@@ -68,9 +68,9 @@ func (s *Store) deallocateBlocks(locations []uint64) {
 		s.Commit(nil)
 	}
 	for position, size := range sizes {
-		// Maintain may have deleted the volume meanwhile.
+		// MaintainFiles may have deleted the volume meanwhile.
 		if err := s.blocks.DeallocateRecord(position, size); !errors.Is(err, os.ErrNotExist) {
-			s.check(err)
+			s.failOnError(err)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (s *Store) isVolumeNeeded(volume uint32, isReferenced func(types.Root, uint
 		return err
 	})
 	if !errors.Is(err, errStop) && !errors.Is(err, pagefile.ErrDamaged) {
-		s.check(err)
+		s.failOnError(err)
 	}
 	return err != nil
 }
@@ -102,9 +102,9 @@ func (s *Store) deleteVolumes(volumes []uint32) {
 		return
 	}
 	for _, volume := range volumes {
-		s.check(s.blocks.DeleteVolume(volume))
+		s.failOnError(s.blocks.DeleteVolume(volume))
 	}
-	s.check(pagefile.SyncDirectory(filepath.Join(s.chainDirectory, "blocks")))
+	s.failOnError(pagefile.SyncDirectory(filepath.Join(s.chainDirectory, "blocks")))
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
 	s.deletedVolumes = append(s.deletedVolumes, volumes...)

@@ -33,13 +33,13 @@ func newIndexedBlocks(t *testing.T) (f *fixture, blocks []*testchain.Tip) {
 	for tip, sender := f.Genesis, f.NewSender(3); len(blocks) < 5; blocks = append(blocks, tip) {
 		var body types.BlockBody
 		for range 16 {
-			body.Transfers = append(body.Transfers, sender.Sign(1, 1))
+			body.Transfers = append(body.Transfers, sender.SignTransfer(1, 1))
 		}
-		tip = f.Extend(tip, tip.Header.GetSlot()+1, body)
-		f.Import(f.chain, tip)
+		tip = f.ExtendChain(tip, tip.Header.GetSlot()+1, body)
+		f.ImportBlocks(f.chain, tip)
 	}
-	f.restart()
-	mustSucceed(t, f.store.index.Compact())
+	f.restartNode()
+	mustSucceed(t, f.store.index.CompactRuns())
 	return f, blocks
 }
 
@@ -51,7 +51,7 @@ func damageRecord(t *testing.T, f *fixture, recordIndex int, damage func([]byte)
 }
 
 func (f *fixture) closeAndDeleteIndex() {
-	f.close()
+	f.closeStore()
 	mustSucceed(f.t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
 }
 
@@ -61,33 +61,33 @@ type interruptedStore struct{ *Store }
 func (interruptedStore) FreeBlocks([]uint64, func(types.Root, uint64) bool) {}
 
 func (f *fixture) restartWithoutFreeing() {
-	f.close()
+	f.closeStore()
 	var err error
 	f.store, err = Open(f.directory, panicWith)
 	mustSucceed(f.t, err)
-	f.chain = f.Open(interruptedStore{f.store}, f.options)
+	f.chain = f.OpenChain(interruptedStore{f.store}, f.options)
 }
 
 func TestIndexIsRebuiltAfterADamagedBlockIsDiscarded(t *testing.T) {
 	for name, damage := range recordDamages {
-		for hasCrash, restart := range map[bool]func(*fixture){false: (*fixture).restart, true: (*fixture).restartWithoutFreeing} {
+		for hasCrash, restart := range map[bool]func(*fixture){false: (*fixture).restartNode, true: (*fixture).restartWithoutFreeing} {
 			t.Run(fmt.Sprintf("%s has_crash=%t", name, hasCrash), func(t *testing.T) {
 				f, blocks := newIndexedBlocks(t)
 				// This block stays in the tree, and directly follows the discarded ones in the file.
-				side := f.extend(blocks[1], f.newSenders(), 1, false, 1)
-				f.restart()
+				side := f.extendChain(blocks[1], f.newSenders(), 1, false, 1)
+				f.restartNode()
 				damageRecord(t, f, 2, damage)
 				restart(f)
 				f.closeAndDeleteIndex()
-				f.open()
+				f.openStore()
 				f.expectHead(side[0])
 				f.expectTransfers(slices.Concat(blocks[:2], side))
 
-				f.Import(f.chain, blocks[2:]...)
+				f.ImportBlocks(f.chain, blocks[2:]...)
 				// The replacements are uncommitted at the first rebuild, and committed at the second.
 				for range 2 {
 					f.closeAndDeleteIndex()
-					f.open()
+					f.openStore()
 					f.expectHead(getLast(blocks))
 					f.expectTransfers(blocks)
 				}
@@ -101,9 +101,9 @@ func TestIndexRebuildRefusesADamagedReplacement(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, blocks := newIndexedBlocks(t)
 			damageRecord(t, f, 2, damage)
-			f.restart()
-			f.Import(f.chain, blocks[2:]...)
-			f.extend(getLast(blocks), f.newSenders(), 4, true, 1)
+			f.restartNode()
+			f.ImportBlocks(f.chain, blocks[2:]...)
+			f.extendChain(getLast(blocks), f.newSenders(), 4, true, 1)
 			f.closeAndDeleteIndex()
 			damageRecord(t, f, len(blocks), damage)
 			expectRefusal(t, f.directory)
@@ -115,7 +115,7 @@ func TestIndexRebuildRefusesATruncatedVolume(t *testing.T) {
 	for _, recordCount := range []int{0, 4} {
 		f, blocks := newIndexedBlocks(t)
 		mustSucceed(t, f.store.blocks.Rotate())
-		f.extend(getLast(blocks), f.newSenders(), 4, true, 1)
+		f.extendChain(getLast(blocks), f.newSenders(), 4, true, 1)
 		f.closeAndDeleteIndex()
 		damageRecord(t, f, recordCount, func([]byte) []byte { return nil })
 		expectRefusal(t, f.directory)
@@ -127,10 +127,10 @@ func TestIndexRebuildAcceptsAVolumeThatLostOnlyDiscardedBlocks(t *testing.T) {
 		f, blocks := newIndexedBlocks(t)
 		mustSucceed(t, f.store.blocks.Rotate())
 		damageRecord(t, f, 2, func(content []byte) []byte { return content[:keptBytes] })
-		f.restart()
-		f.Import(f.chain, blocks[2:]...)
+		f.restartNode()
+		f.ImportBlocks(f.chain, blocks[2:]...)
 		f.closeAndDeleteIndex()
-		f.open()
+		f.openStore()
 		f.expectTransfers(blocks)
 	}
 }
@@ -147,7 +147,7 @@ func TestLookupThatFindsAnUnmarkedDamagedCopyCausesOneExit(t *testing.T) {
 		return nil
 	}
 	firstError := findTransfer()
-	f.restart()
+	f.restartNode()
 	if secondError := findTransfer(); !errors.Is(firstError, pagefile.ErrDamaged) || secondError != nil {
 		t.Fatalf("NODE-STORE-3: fatal errors=%v and %v, expected damaged data and none after the restart", firstError, secondError)
 	}

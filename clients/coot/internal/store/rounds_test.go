@@ -11,7 +11,7 @@ import (
 // runRounds does what a node with a signer does for a block: the import, the offer, both rounds and the report of the certificate.
 func (f *fixture) runRounds(block *testchain.Tip, certificate, proof *types.Certificate) {
 	committee := block.State.Committee
-	f.Import(f.chain, block)
+	f.ImportBlocks(f.chain, block)
 	f.chain.SyncBlocks()
 	mustSucceed(f.t, f.chain.Processor.VerifyCertificate(committee, certificate))
 	f.chain.HandleCertificate(certificate, committee)
@@ -34,11 +34,11 @@ func BenchmarkEmptyBlock(b *testing.B) {
 		} else {
 			tip = f.ExtendSegment(tip)
 		}
-		certificate, proof := f.Certify(tip), f.Finalize(tip)
+		certificate, proof := f.CertifyBlock(tip), f.FinalizeBlock(tip)
 		b.StartTimer()
 		f.runRounds(tip, &certificate, &proof)
 		if tip.Header.Height%(segmentsPerSlot*f.SlotsPerEpoch) == 0 {
-			f.store.Maintain()
+			f.store.MaintainFiles()
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (f *fixture) extendSegments(tip *testchain.Tip, sender *testchain.Sender, s
 		} else {
 			tip = f.ExtendSegment(tip, payment)
 		}
-		f.Import(f.chain, tip)
+		f.ImportBlocks(f.chain, tip)
 		blocks = append(blocks, tip)
 	}
 	return blocks
@@ -36,10 +36,10 @@ func TestEachSegmentOfASlotStaysCanonicalAndIndexed(t *testing.T) {
 	blocks := f.extendSegments(f.Genesis, sender, 3)
 	// The proposer's fourth segment loses to a backup's view change, which gets a certified child.
 	orphanedSender := *sender
-	orphaned := f.ExtendSegment(blocks[2], orphanedSender.Sign(3, 9))
-	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(blocks[2])}, Transfers: []types.SignedTransfer{sender.Sign(4, 1)}}
+	orphaned := f.ExtendSegment(blocks[2], orphanedSender.SignTransfer(3, 9))
+	body := types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(blocks[2])}, Transfers: []types.SignedTransfer{sender.SignTransfer(4, 1)}}
 	viewChange := f.ExtendAt(blocks[2], types.NewSegmentPosition(1, 2, 1), body)
-	f.Import(f.chain, orphaned, viewChange)
+	f.ImportBlocks(f.chain, orphaned, viewChange)
 	blocks = slices.Concat(blocks, []*testchain.Tip{viewChange}, f.extendSegments(viewChange, sender, 16))
 	for range 2 {
 		f.expectHead(getLast(blocks))
@@ -48,9 +48,9 @@ func TestEachSegmentOfASlotStaysCanonicalAndIndexed(t *testing.T) {
 		if err != nil || !slices.EqualFunc(entries, blocks, func(entry *chain.Entry, block *testchain.Tip) bool { return entry.Root == block.Root }) {
 			t.Fatalf("block_count=%d error=%v, expected the %d segments in order", len(entries), err, len(blocks))
 		}
-		f.close()
+		f.closeStore()
 		mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
-		f.open()
+		f.openStore()
 	}
 }
 
@@ -59,16 +59,16 @@ func TestReferenceIsADuplicateExactlyOnTheBranchThatHasIt(t *testing.T) {
 	// Accounts 0 and 4 have one member.
 	pay := func(parent *testchain.Tip, slot, account uint64, expected uint8) *testchain.Tip {
 		t.Helper()
-		block := f.Extend(parent, slot, types.BlockBody{Transfers: []types.SignedTransfer{f.NewSender(account).SignPayment(1, 1, reference, account+1, 0)}})
+		block := f.ExtendChain(parent, slot, types.BlockBody{Transfers: []types.SignedTransfer{f.NewSender(account).SignPayment(1, 1, reference, account+1, 0)}})
 		if block.Body.Results[0] != expected {
 			t.Fatalf("STF-LEDGER-2: slot=%d result=%d, expected %d", slot, block.Body.Results[0], expected)
 		}
-		f.Import(f.chain, block)
+		f.ImportBlocks(f.chain, block)
 		return block
 	}
 	paid := pay(f.Genesis, 1, 0, types.ResultSettled)
 	pay(f.Genesis, 2, 4, types.ResultSettled)
-	f.restart()
+	f.restartNode()
 	pay(paid, 3, 1, types.ResultSettled) // Another member has its own window.
 	pay(paid, 4, 4, types.ResultDuplicate)
 }
@@ -80,7 +80,7 @@ func TestCheckpointSyncOverSegmentsRestoresTheWindows(t *testing.T) {
 	for range 11 {
 		blocks = append(blocks, server.extendSegments(getLast(blocks), sender, 12)...)
 	}
-	server.store.Maintain() // The chunks then come from the file.
+	server.store.MaintainFiles() // The chunks then come from the file.
 	anchor, err := server.chain.GetAnchor()
 	mustSucceed(t, err)
 	anchor, err = types.Decode[types.CheckpointAnchor](types.Encode(anchor))
@@ -96,9 +96,9 @@ func TestCheckpointSyncOverSegmentsRestoresTheWindows(t *testing.T) {
 	if view := joiner.chain.GetView(); view.GetEarliestSlot() != 8 || view.GetClosedSlot() != 7 {
 		t.Fatalf("earliest_slot=%d closed_slot=%d, expected 8 and 7", view.GetEarliestSlot(), view.GetClosedSlot())
 	}
-	joiner.restart()
+	joiner.restartNode()
 	repeated := network.ExtendCertified(getLast(blocks), network.NewSender(4).SignPayment(1, 1, blocks[1].Body.Transfers[0].Transfer.Reference, 8, 0))
-	network.Import(joiner.chain, append(blocks[anchorHeight+1:], repeated)...)
+	network.ImportBlocks(joiner.chain, append(blocks[anchorHeight+1:], repeated)...)
 	if result := repeated.Body.Results[0]; result != types.ResultDuplicate {
 		t.Fatalf("STF-LEDGER-2: result=%d for a reference from before the anchor, expected duplicate", result)
 	}
@@ -108,7 +108,7 @@ func TestSegmentsCauseNoFurtherSnapshots(t *testing.T) {
 	network := testchain.New(t, 8, 64, testchain.UseVersion3)
 	f, sender := &fixture{Network: network, t: t}, network.NewSender(0)
 	disk, tip := new(memstore.Store), network.Genesis
-	f.chain = network.Open(disk, chain.Options{})
+	f.chain = network.OpenChain(disk, chain.Options{})
 	for range 7 {
 		tip = getLast(f.extendSegments(tip, sender, 16))
 	}
@@ -130,7 +130,7 @@ func TestAnchorIsTestedAgainstAFinalizedSegment(t *testing.T) {
 		"an earlier segment":      {network.ExtendSegment(finalized), false, false},
 		"a fork before the slot":  {network.Genesis, true, true},
 	} {
-		block := network.Extend(test.parent, 7, types.BlockBody{})
+		block := network.ExtendChain(test.parent, 7, types.BlockBody{})
 		isDecided, err := view.CheckAnchorAncestry(&types.CheckpointAnchor{Headers: []types.BlockHeader{block.Header}, Manifest: *block.State.GetManifest()})
 		if isDecided != test.isDecided || errors.Is(err, chain.ErrFinalizedConflict) != test.isConflict {
 			t.Errorf("SYNC-JUMP-4: %s: is_decided=%t error=%v, expected %t and is_conflict=%t", name, isDecided, err, test.isDecided, test.isConflict)

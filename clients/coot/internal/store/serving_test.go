@@ -66,8 +66,8 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
-			f.store.Maintain()
+			blocks := f.extendChain(f.Genesis, f.newSenders(), 20, true, 1)
+			f.store.MaintainFiles()
 			request := damage(t, f, blocks[4], getLast(blocks))
 			server := serve.Server{Chain: f.chain, OpenCheckpointSync: func(types.Root) state.Source { return nil }}
 			defer func() {
@@ -109,17 +109,17 @@ func (f *fixture) requestBlock(block *testchain.Tip) (fatalError any, err error)
 
 func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-	blocks := f.extend(f.Genesis, f.newSenders(), 6, false, 1)
+	blocks := f.extendChain(f.Genesis, f.newSenders(), 6, false, 1)
 	f.store.SyncSnapshots()
 	f.chain.SyncBlocks()
 	damageValue(t, f, "blocks/00000001.log", blocks[3].Signature[:])
 	if fatalError, err := f.requestBlock(blocks[3]); fatalError == nil {
 		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
 	}
-	f.restart()
+	f.restartNode()
 	f.expectHead(blocks[2])
-	f.Import(f.chain, blocks[3:]...)
-	f.restart()
+	f.ImportBlocks(f.chain, blocks[3:]...)
+	f.restartNode()
 	f.expectTransfers(blocks)
 	if fatalError, err := f.requestBlock(blocks[3]); fatalError != nil || err != nil {
 		t.Fatalf("NODE-STORE-3: fatal_error=%v error=%v after the repair, expected none", fatalError, err)
@@ -129,11 +129,11 @@ func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testi
 // newDamagedStall returns 38 committed unfinalized blocks, with the latest snapshot at height 32 and damage in blocks[damagedIndex].
 func newDamagedStall(t *testing.T, damagedIndex int, isIndexFlushed bool) (f *fixture, blocks []*testchain.Tip) {
 	f = newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-	blocks = f.extend(f.Genesis, f.newSenders(), 38, false, 1)
+	blocks = f.extendChain(f.Genesis, f.newSenders(), 38, false, 1)
 	f.store.SyncSnapshots()
-	f.restart()
+	f.restartNode()
 	if isIndexFlushed {
-		mustSucceed(t, f.store.index.Compact())
+		mustSucceed(t, f.store.index.CompactRuns())
 	}
 	damageValue(t, f, "blocks/00000001.log", blocks[damagedIndex].Signature[:])
 	return f, blocks
@@ -146,11 +146,11 @@ func TestDamagedUnfinalizedBlockThatNoRestartReadsCausesNoExit(t *testing.T) {
 			if fatalError, err := f.requestBlock(blocks[damagedIndex]); fatalError != nil || !errors.Is(err, wire.ErrUnavailable) {
 				t.Errorf("NODE-STORE-3: restart_count=%d fatal_error=%v error=%v, expected only unavailable", restartCount, fatalError, err)
 			}
-			f.restart()
+			f.restartNode()
 			f.expectHead(getLast(blocks))
 		}
-		head := getLast(f.extend(getLast(blocks), f.newSenders(), 3, true, 2))
-		f.restart()
+		head := getLast(f.extendChain(getLast(blocks), f.newSenders(), 3, true, 2))
+		f.restartNode()
 		f.expectHead(head)
 	}
 }
@@ -160,10 +160,10 @@ func TestDamagedCommittedBlockAfterTheLatestSnapshotIsReplacedAfterOneExit(t *te
 	if fatalError, err := f.requestBlock(blocks[32]); fatalError == nil {
 		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
 	}
-	f.restart()
+	f.restartNode()
 	f.expectHead(blocks[31])
-	f.Import(f.chain, blocks[32:]...)
-	f.restart()
+	f.ImportBlocks(f.chain, blocks[32:]...)
+	f.restartNode()
 	if fatalError, err := f.requestBlock(blocks[32]); fatalError != nil || err != nil {
 		t.Fatalf("NODE-STORE-3: fatal_error=%v error=%v after the repair, expected none", fatalError, err)
 	}
@@ -175,7 +175,7 @@ func TestDamagedCommittedBlockThatIsNotIndexedCausesAnExitAndARefusedStart(t *te
 	if fatalError, err := f.requestBlock(blocks[3]); fatalError == nil {
 		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
 	}
-	f.close()
+	f.closeStore()
 	if _, err := Open(f.directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) || !strings.Contains(err.Error(), "to sync again") {
 		t.Fatalf("NODE-STORE-3: error=%v, expected ErrDamaged with repair instructions", err)
 	}

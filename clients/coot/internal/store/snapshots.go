@@ -88,7 +88,7 @@ func (s *snapshots) SaveSnapshot(id chain.SnapshotID, source state.Source) {
 	s.saveSignal.Notify()
 }
 
-// limitPendingMemory packs a single pending state, which then waits for Maintain. Several are written at once.
+// limitPendingMemory packs a single pending state, which then waits for MaintainFiles. Several are written at once.
 func (s *snapshots) limitPendingMemory() {
 	if pending := s.listPendingSnapshots(); len(pending) > 1 {
 		s.SyncSnapshots()

@@ -44,18 +44,18 @@ func (f *fixture) expectServedCheckpoints() {
 func TestCheckpointIsServedBeforeMaintainWritesIt(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
 	senders := f.newSenders()
-	tip := getLast(f.extend(f.Genesis, senders, 4, true, 1))
+	tip := getLast(f.extendChain(f.Genesis, senders, 4, true, 1))
 	for range 4 {
-		f.store.Maintain()
-		tip = getLast(f.extend(tip, senders, 8, true, 1))
+		f.store.MaintainFiles()
+		tip = getLast(f.extendChain(tip, senders, 8, true, 1))
 	}
 	for range 2 {
 		f.expectServedCheckpoints()
-		f.restart()
+		f.restartNode()
 		f.expectSnapshotFiles("16", "24")
 		f.expectHead(tip)
 	}
-	f.store.Maintain()
+	f.store.MaintainFiles()
 	f.expectSnapshotFiles("24", "32")
 	f.expectServedCheckpoints()
 }
@@ -63,19 +63,19 @@ func TestCheckpointIsServedBeforeMaintainWritesIt(t *testing.T) {
 func TestBlockedSnapshotWriterBlocksNoImportAndKeepsTheDurableBase(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
 	senders := f.newSenders()
-	blocks := f.extend(f.Genesis, senders, 20, true, 1)
-	f.store.Maintain()
-	f.restart()
+	blocks := f.extendChain(f.Genesis, senders, 20, true, 1)
+	f.store.MaintainFiles()
+	f.restartNode()
 	f.store.syncMutex.Lock()
 	defer f.store.syncMutex.Unlock()
-	blocks = append(blocks, f.extend(getLast(blocks), senders, 90, true, 2)...)
+	blocks = append(blocks, f.extendChain(getLast(blocks), senders, 90, true, 2)...)
 	if pending := f.store.listPendingSnapshots(); len(pending) != 2 {
 		t.Errorf("pending=%v, expected the 2 served checkpoints", pending)
 	}
 	// After this gap, the block that was already finalized becomes the checkpoint of both served epochs.
-	tip := f.Extend(blocks[f.chain.GetView().Finalized.Header.Height-1], 161, types.BlockBody{})
-	f.Import(f.chain, tip)
-	tip = getLast(f.extend(tip, f.newSenders(), 5, true, 3))
+	tip := f.ExtendChain(blocks[f.chain.GetView().Finalized.Header.Height-1], 161, types.BlockBody{})
+	f.ImportBlocks(f.chain, tip)
+	tip = getLast(f.extendChain(tip, f.newSenders(), 5, true, 3))
 
 	// The worst crash is after all deletions and before any write.
 	crashed := &fixture{Network: f.Network, t: t, directory: t.TempDir(), options: f.options}
@@ -91,16 +91,16 @@ func TestBlockedSnapshotWriterBlocksNoImportAndKeepsTheDurableBase(t *testing.T)
 		mustSucceed(t, os.RemoveAll(file.getPath(filepath.Join(crashed.directory, "chain", "snapshots"))))
 	}
 	crashed.expectSnapshotFiles("16")
-	crashed.open()
-	defer crashed.close()
+	crashed.openStore()
+	defer crashed.closeStore()
 	crashed.expectHead(tip)
 }
 
 // runEpochs imports epochs of 8 blocks, and writes each one's snapshot.
 func (f *fixture) runEpochs(tip *testchain.Tip, senders []testchain.Sender, epochCount int) *testchain.Tip {
 	for range epochCount {
-		tip = getLast(f.extend(tip, senders, 8, true, tip.Header.Height))
-		f.store.Maintain()
+		tip = getLast(f.extendChain(tip, senders, 8, true, tip.Header.Height))
+		f.store.MaintainFiles()
 	}
 	return tip
 }
@@ -116,16 +116,16 @@ func (f *fixture) countWholeSnapshots() (wholeCount int) {
 
 func newDeltaFixture(t *testing.T, accountCount uint64) *fixture {
 	f := &fixture{Network: testchain.New(t, accountCount, 16), t: t, directory: t.TempDir(), writesDeltas: true}
-	f.open()
-	t.Cleanup(f.close)
+	f.openStore()
+	t.Cleanup(f.closeStore)
 	return f
 }
 
 func TestEpochsWriteDeltasAcrossRestarts(t *testing.T) {
 	f := newDeltaFixture(t, 400) // Half of its state has room for four deltas.
 	senders := f.newSenders()
-	tip := f.runEpochs(getLast(f.extend(f.Genesis, senders, 4, true, 1)), senders, 2)
-	f.restart()
+	tip := f.runEpochs(getLast(f.extendChain(f.Genesis, senders, 4, true, 1)), senders, 2)
+	f.restartNode()
 	tip = f.runEpochs(tip, senders, 2)
 	f.expectSnapshotFiles("16", "24", "32", "8")
 	if wholeCount := f.countWholeSnapshots(); wholeCount != 1 {
@@ -134,7 +134,7 @@ func TestEpochsWriteDeltasAcrossRestarts(t *testing.T) {
 	for range 2 {
 		tip = f.runEpochs(tip, senders, 1)
 		f.expectServedCheckpoints()
-		f.restart()
+		f.restartNode()
 		f.expectHead(tip)
 		f.expectServedCheckpoints()
 	}
@@ -145,7 +145,7 @@ func TestEpochsWriteDeltasAcrossRestarts(t *testing.T) {
 func TestDamagedBaseIsReplacedByAWholeSnapshot(t *testing.T) {
 	f := newDeltaFixture(t, 400)
 	senders := f.newSenders()
-	tip := f.runEpochs(getLast(f.extend(f.Genesis, senders, 4, true, 1)), senders, 3)
+	tip := f.runEpochs(getLast(f.extendChain(f.Genesis, senders, 4, true, 1)), senders, 3)
 	older := f.chain.Tree.GetServedCheckpoints()[0]
 	lineage := f.store.files.listLineage(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
 	damageFile(t, lineage[0].getPath(f.store.directory), flipByte(-2000))
@@ -153,7 +153,7 @@ func TestDamagedBaseIsReplacedByAWholeSnapshot(t *testing.T) {
 		if failure := recover(); failure == nil || len(lineage) != 2 || f.countWholeSnapshots() != 2 {
 			t.Fatalf("NODE-STORE-3: failure=%v files=%v, expected a fatal error after a new whole snapshot", failure, f.store.files)
 		}
-		f.restart()
+		f.restartNode()
 		f.expectHead(tip)
 	}()
 	if source, err := f.chain.States.OpenSnapshot(older); err == nil {

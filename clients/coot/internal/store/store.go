@@ -40,7 +40,7 @@ type Store struct {
 	compaction   limits.Signal
 	workers      sync.WaitGroup
 
-	// pruneMutex guards the block volumes that Maintain must delete, and those whose rows the next Commit must delete.
+	// pruneMutex guards the block volumes that MaintainFiles must delete, and those whose rows the next Commit must delete.
 	pruneMutex                     sync.Mutex
 	expiredVolumes, deletedVolumes []uint32
 }
@@ -62,7 +62,7 @@ func Open(directory string, exit func(error)) (*Store, error) {
 	})
 	s.workers.Go(func() {
 		for range s.compaction {
-			s.checkIndex(s.index.Compact())
+			s.checkIndex(s.index.CompactRuns())
 		}
 	})
 	s.workers.Go(func() {
@@ -101,8 +101,8 @@ func (s *Store) openChain() error {
 	if err != nil {
 		return err
 	}
-	s.Chunks = &ChunkFiles{filepath.Join(s.chainDirectory, "chunks"), s.check}
-	s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check)
+	s.Chunks = &ChunkFiles{filepath.Join(s.chainDirectory, "chunks"), s.failOnError}
+	s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.failOnError)
 	if err == nil {
 		err = errors.Join(s.openBlocks(), pagefile.SyncDirectory(s.chainDirectory))
 	}
@@ -127,7 +127,7 @@ func (s *Store) ExplainDamage(err error) error {
 // Fail implements chain.Store.
 func (s *Store) Fail(err error) { s.exit(fmt.Errorf("NODE-STORE-2: %w", s.ExplainDamage(err))) }
 
-func (s *Store) check(err error) {
+func (s *Store) failOnError(err error) {
 	if err != nil {
 		s.Fail(err)
 	}
@@ -141,15 +141,15 @@ func (s *Store) GetUsage(blockLimit, stateBytes int) []limits.Usage {
 	}
 }
 
-// Maintain implements chain.Store.
-func (s *Store) Maintain() {
+// MaintainFiles implements chain.Store.
+func (s *Store) MaintainFiles() {
 	s.flushRows()
 	s.deleteExpiredVolumes()
 	s.SyncSnapshots()
 	s.compaction.Notify()
 }
 
-// Close waits for the background work and closes the files. Like a crash, it drops what waits for Maintain.
+// Close waits for the background work and closes the files. Like a crash, it drops what waits for MaintainFiles.
 // No other method may be running or be called afterwards.
 func (s *Store) Close() error {
 	close(s.compaction)

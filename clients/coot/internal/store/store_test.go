@@ -48,32 +48,32 @@ type fixture struct {
 
 func newFixture(t testing.TB, network *testchain.Network, options chain.Options) *fixture {
 	f := &fixture{Network: network, t: t, directory: t.TempDir(), options: options}
-	f.open()
-	t.Cleanup(f.close)
+	f.openStore()
+	t.Cleanup(f.closeStore)
 	return f
 }
 
-func (f *fixture) open() {
+func (f *fixture) openStore() {
 	var err error
 	f.store, err = Open(f.directory, panicWith)
 	mustSucceed(f.t, err)
 	if f.writesDeltas {
 		f.store.minDeltaBytes = 0
 	}
-	f.chain = f.Open(f.store, f.options)
+	f.chain = f.OpenChain(f.store, f.options)
 }
 
-// close flushes nothing, like a crash.
-func (f *fixture) close() {
+// closeStore flushes nothing, like a crash.
+func (f *fixture) closeStore() {
 	if f.store != nil {
 		mustSucceed(f.t, f.store.Close())
 		f.store = nil
 	}
 }
 
-func (f *fixture) restart() {
-	f.close()
-	f.open()
+func (f *fixture) restartNode() {
+	f.closeStore()
+	f.openStore()
 }
 
 func (f *fixture) expectHead(expected *testchain.Tip) {
@@ -108,20 +108,20 @@ func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 	}
 }
 
-// extend imports blockCount blocks with random transfers of four senders.
-func (f *fixture) extend(tip *testchain.Tip, senders []testchain.Sender, blockCount int, isCertified bool, seed uint64) (blocks []*testchain.Tip) {
+// extendChain imports blockCount blocks with random transfers of four senders.
+func (f *fixture) extendChain(tip *testchain.Tip, senders []testchain.Sender, blockCount int, isCertified bool, seed uint64) (blocks []*testchain.Tip) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range blockCount {
 		var transfers []types.SignedTransfer
 		for range random.IntN(6) {
-			transfers = append(transfers, senders[random.IntN(len(senders))].Sign(random.Uint64N(9), random.Uint64N(2_000_000)))
+			transfers = append(transfers, senders[random.IntN(len(senders))].SignTransfer(random.Uint64N(9), random.Uint64N(2_000_000)))
 		}
 		if isCertified {
 			tip = f.ExtendCertified(tip, transfers...)
 		} else {
-			tip = f.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{Transfers: transfers})
+			tip = f.ExtendChain(tip, tip.Header.GetSlot()+1, types.BlockBody{Transfers: transfers})
 		}
-		f.Import(f.chain, tip)
+		f.ImportBlocks(f.chain, tip)
 		blocks = append(blocks, tip)
 	}
 	return blocks
@@ -136,30 +136,30 @@ func getLast[T any](list []T) T { return list[len(list)-1] }
 func TestDeepReorgAndRestartKeepHeadAndIndex(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	senders := f.newSenders()
-	common := f.extend(f.Genesis, senders, 12, true, 1)
-	orphaned := f.extend(getLast(common), slices.Clone(senders), 90, false, 2)
+	common := f.extendChain(f.Genesis, senders, 12, true, 1)
+	orphaned := f.extendChain(getLast(common), slices.Clone(senders), 90, false, 2)
 	f.expectTransfers(orphaned)
-	f.restart()
+	f.restartNode()
 	f.expectHead(getLast(orphaned))
-	winning := f.extend(getLast(common), senders, 100, false, 3)
-	winning = append(winning, f.extend(getLast(winning), senders, 5, true, 4)...)
+	winning := f.extendChain(getLast(common), senders, 100, false, 3)
+	winning = append(winning, f.extendChain(getLast(winning), senders, 5, true, 4)...)
 	for range 2 {
 		f.expectHead(getLast(winning))
 		f.expectTransfers(slices.Concat(common, winning))
 		if entry := f.chain.Tree.GetEntry(orphaned[0].Root); entry != nil || f.chain.GetView().Finalized.Root != winning[102].Root {
 			t.Fatalf("orphan=%v finalized_slot=%d, expected no orphan and slot %d", entry, f.chain.GetView().Finalized.Header.Position, winning[102].Header.Position)
 		}
-		f.close()
+		f.closeStore()
 		mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
-		f.open()
+		f.openStore()
 	}
 }
 
 func TestStallKeepsFewSnapshots(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-	blocks := f.extend(f.Genesis, f.newSenders(), 330, false, 1)
-	f.store.Maintain()
-	f.restart()
+	blocks := f.extendChain(f.Genesis, f.newSenders(), 330, false, 1)
+	f.store.MaintainFiles()
+	f.restartNode()
 	f.expectHead(getLast(blocks))
 	var heights []uint64
 	for id := range f.store.ListSnapshots() {
@@ -174,11 +174,11 @@ func TestStallKeepsFewSnapshots(t *testing.T) {
 func TestRetentionPrunesOldHistory(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
 	senders := f.newSenders()
-	blocks := f.extend(f.Genesis, senders, 38, true, 1)
-	f.store.Maintain()
-	f.restart()
-	blocks = append(blocks, f.extend(getLast(blocks), senders, 20, true, 2)...)
-	f.restart()
+	blocks := f.extendChain(f.Genesis, senders, 38, true, 1)
+	f.store.MaintainFiles()
+	f.restartNode()
+	blocks = append(blocks, f.extendChain(getLast(blocks), senders, 20, true, 2)...)
+	f.restartNode()
 	if earliest := f.chain.GetView().Earliest.Header.Position; earliest.GetSlot() != 24 {
 		t.Fatalf("earliest_slot=%d, expected 24: epoch 4 is the fourth latest, and its first record has source slot 31", earliest)
 	}
@@ -195,12 +195,12 @@ func TestBlockThatFailsOnReplayIsDiscarded(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	wrong := transition.NewProcessor(network.Network)
 	f := newFixture(t, network, chain.Options{Processor: wrong})
-	valid := getLast(f.extend(f.Genesis, f.newSenders(), 3, false, 1))
+	valid := getLast(f.extendChain(f.Genesis, f.newSenders(), 3, false, 1))
 	wrong.ComputeStateRoot = func(*state.State) types.Root { return types.Root{1} }
 	network.ComputeStateRoot = wrong.ComputeStateRoot
-	f.extend(valid, f.newSenders(), 2, false, 2)
+	f.extendChain(valid, f.newSenders(), 2, false, 2)
 	f.options = chain.Options{}
-	f.restart()
+	f.restartNode()
 	f.expectHead(valid)
 }
 
@@ -220,10 +220,10 @@ func flipByte(offset int) func([]byte) []byte {
 func TestDamagedSnapshotsAndTornBlockAreRecovered(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	senders := f.newSenders()
-	blocks := f.extend(f.Genesis, senders, 20, true, 1)
-	blocks = append(blocks, f.extend(getLast(blocks), senders, 2, false, 2)...)
+	blocks := f.extendChain(f.Genesis, senders, 20, true, 1)
+	blocks = append(blocks, f.extendChain(getLast(blocks), senders, 2, false, 2)...)
 	f.store.SyncSnapshots()
-	f.close()
+	f.closeStore()
 	paths, _ := filepath.Glob(filepath.Join(f.directory, "chain", "snapshots", "*"))
 	if len(paths) == 0 {
 		t.Fatal("no snapshot was written")
@@ -232,13 +232,13 @@ func TestDamagedSnapshotsAndTornBlockAreRecovered(t *testing.T) {
 		damageFile(t, path, flipByte(100))
 	}
 	damageFile(t, filepath.Join(f.directory, "chain", "blocks", "00000001.log"), flipByte(-10))
-	f.open()
+	f.openStore()
 	f.expectHead(blocks[len(blocks)-2])
 }
 
 func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-	blocks := f.extend(f.Genesis, f.newSenders(), 5, true, 1)
+	blocks := f.extendChain(f.Genesis, f.newSenders(), 5, true, 1)
 	damageFile(t, filepath.Join(f.directory, "chain", "blocks", "00000001.log"), flipByte(400))
 	defer func() {
 		if err, _ := recover().(error); !errors.Is(err, pagefile.ErrDamaged) {
@@ -251,9 +251,9 @@ func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
 func TestTruncatedTableIsAnError(t *testing.T) {
 	for _, length := range []int{100, 2 << 12, 3 << 12} {
 		f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-		f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+		f.extendChain(f.Genesis, f.newSenders(), 20, true, 1)
 		f.store.flushRows()
-		f.close()
+		f.closeStore()
 		damageFile(t, filepath.Join(f.directory, "chain", "table.db"), func(content []byte) []byte { return content[:length] })
 		if _, err := Open(f.directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) {
 			t.Fatalf("NODE-STORE-3: length=%d gives error=%v, expected damaged data", length, err)
@@ -270,13 +270,13 @@ func (unreadableSnapshots) OpenSnapshot(chain.SnapshotID) (state.Source, error) 
 
 func TestTransientReadErrorDeletesNoSnapshot(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
-	f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+	f.extendChain(f.Genesis, f.newSenders(), 20, true, 1)
 	defer func() {
 		if err, _ := recover().(error); !errors.Is(err, syscall.EMFILE) || len(f.store.ListSnapshots()) != 2 {
 			t.Fatalf("fatal error=%v snapshots=%v, expected EMFILE and 2 snapshots", err, f.store.ListSnapshots())
 		}
 	}()
-	f.Open(unreadableSnapshots{f.store}, chain.Options{})
+	f.OpenChain(unreadableSnapshots{f.store}, chain.Options{})
 }
 
 // countingStore counts the blocks that are read.
@@ -292,10 +292,10 @@ func (s countingStore) UseBlock(location uint64, use func(*io.SectionReader) err
 
 func TestUnsignedBlockCausesNoReplay(t *testing.T) {
 	network, readCount := testchain.New(t, 8, 16), 0
-	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
-	blocks := f.extend(f.Genesis, f.newSenders(), 30, false, 1)
-	unsigned := f.Extend(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
-	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != types.CodeBadBlockSignature ||
+	f := &fixture{Network: network, t: t, chain: network.OpenChain(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	blocks := f.extendChain(f.Genesis, f.newSenders(), 30, false, 1)
+	unsigned := f.ExtendChain(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
+	if importErr, confirmErr := f.chain.ImportBlock(unsigned), f.chain.ConfirmBlock(unsigned); types.GetCode(importErr) != types.CodeBadBlockSignature ||
 		confirmErr == nil || readCount > 0 {
 		t.Fatalf("errors=%v and %v after %d blocks were read, expected two refusals and no replay", importErr, confirmErr, readCount)
 	}
@@ -303,9 +303,9 @@ func TestUnsignedBlockCausesNoReplay(t *testing.T) {
 
 func TestEndOfAStallCausesNoReplay(t *testing.T) {
 	network, readCount := testchain.New(t, 8, 16), 0
-	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	f := &fixture{Network: network, t: t, chain: network.OpenChain(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	senders := f.newSenders()
-	f.extend(getLast(f.extend(f.Genesis, senders, 41, false, 1)), senders, 4, true, 2)
+	f.extendChain(getLast(f.extendChain(f.Genesis, senders, 41, false, 1)), senders, 4, true, 2)
 	for index, checkpoint := range f.chain.Tree.GetServedCheckpoints() {
 		if source, err := f.chain.States.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.GetSlot() != uint64(32+8*index) || readCount > 0 {
 			t.Fatalf("checkpoint_slot=%d error=%v read_count=%d, expected a snapshot at slot %d and no replay", checkpoint.Header.Position, err, readCount, 32+8*index)
@@ -315,14 +315,14 @@ func TestEndOfAStallCausesNoReplay(t *testing.T) {
 
 func TestFinalityEvictsOlderStates(t *testing.T) {
 	network := testchain.New(t, 8, 16)
-	f := &fixture{Network: network, t: t, chain: network.Open(new(memstore.Store), chain.Options{})}
-	blocks := f.extend(f.Genesis, f.newSenders(), 3, false, 1)
+	f := &fixture{Network: network, t: t, chain: network.OpenChain(new(memstore.Store), chain.Options{})}
+	blocks := f.extendChain(f.Genesis, f.newSenders(), 3, false, 1)
 	for range 4 {
 		// As on a healthy network, each certificate arrives before the block that includes it.
 		parent := getLast(blocks)
 		child := f.ExtendCertified(parent)
 		f.chain.HandleCertificate(&child.Body.Certificates[0], parent.State.Committee)
-		f.Import(f.chain, child)
+		f.ImportBlocks(f.chain, child)
 		blocks = append(blocks, child)
 	}
 	const finalizedSlot = 5
@@ -337,14 +337,14 @@ func TestFinalityEvictsOlderStates(t *testing.T) {
 
 func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
 	network, readCount := testchain.New(t, 8, 16), 0
-	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	f := &fixture{Network: network, t: t, chain: network.OpenChain(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	senders, head, side := f.newSenders(), f.Genesis, f.Genesis
 	for sideCount := range 8 {
 		if sideCount != 1 {
-			head = getLast(f.extend(head, senders, 5, false, 1))
+			head = getLast(f.extendChain(head, senders, 5, false, 1))
 		}
-		side = f.Extend(side, side.Header.GetSlot()+2, types.BlockBody{})
-		f.Import(f.chain, side)
+		side = f.ExtendChain(side, side.Header.GetSlot()+2, types.BlockBody{})
+		f.ImportBlocks(f.chain, side)
 	}
 	f.expectHead(head)
 	if readCount > 0 {
@@ -370,12 +370,12 @@ func TestHeldRecordLongerThanTheScanBuffer(t *testing.T) {
 
 func TestReplayReadsEachBlockOnce(t *testing.T) {
 	network, readCount := testchain.New(t, 8, 16), 0
-	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	f := &fixture{Network: network, t: t, chain: network.OpenChain(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	senders, blocks := f.newSenders(), []*testchain.Tip{f.Genesis}
 	for index := range uint64(14) {
-		blocks = append(blocks, f.extend(getLast(blocks), senders, 1, index == 2, index)...)
+		blocks = append(blocks, f.extendChain(getLast(blocks), senders, 1, index == 2, index)...)
 	}
-	f.Import(f.chain, f.Extend(blocks[9], 15, types.BlockBody{}))
+	f.ImportBlocks(f.chain, f.ExtendChain(blocks[9], 15, types.BlockBody{}))
 	if readCount != 9 {
 		t.Fatalf("read_count=%d, expected 9", readCount)
 	}
@@ -384,32 +384,32 @@ func TestReplayReadsEachBlockOnce(t *testing.T) {
 func TestCheckpointSyncToASideBranchAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
-	joiner.extend(network.Genesis, joiner.newSenders(), 3, false, 1)
-	history := server.extend(network.Genesis, server.newSenders(), 1, false, 2)
-	anchorBlock := network.Extend(history[0], 80, types.BlockBody{})
-	network.Import(server.chain, anchorBlock)
-	network.Import(joiner.chain, history[0])
+	joiner.extendChain(network.Genesis, joiner.newSenders(), 3, false, 1)
+	history := server.extendChain(network.Genesis, server.newSenders(), 1, false, 2)
+	anchorBlock := network.ExtendChain(history[0], 80, types.BlockBody{})
+	network.ImportBlocks(server.chain, anchorBlock)
+	network.ImportBlocks(joiner.chain, history[0])
 	var later []*testchain.Tip
 	for tip := anchorBlock; len(later) < 4; later = append(later, tip) {
 		tip = network.ExtendCertified(tip)
-		network.Import(server.chain, tip)
+		network.ImportBlocks(server.chain, tip)
 	}
 	// The previous run stopped before the checkpoint's snapshot was written.
 	server.store.DeleteSnapshot(chain.SnapshotID{Height: 2, BlockRoot: anchorBlock.Root})
-	server.restart()
+	server.restartNode()
 	anchor, err := server.chain.GetAnchor()
 	if err != nil || anchor == nil {
 		t.Fatalf("REQ-ANCHOR-1: anchor=%v error=%v", anchor, err)
 	}
 	mustSucceed(t, joiner.chain.ApplyAnchor(anchor, anchorBlock.Block, anchorBlock.State))
-	joiner.restart()
+	joiner.restartNode()
 	if view := joiner.chain.GetView(); view.Finalized.Root != anchorBlock.Root || view.Waiting == nil || view.Record != nil {
 		t.Fatalf("SYNC-JUMP-3: view=%+v, expected the anchor block and a waiting record", view)
 	}
-	network.Import(joiner.chain, later...)
+	network.ImportBlocks(joiner.chain, later...)
 	mustSucceed(t, joiner.chain.VerifyAncestor(history[0].Block))
 	mustSucceed(t, joiner.chain.AddAncestors(history[0].Block))
-	joiner.restart()
+	joiner.restartNode()
 	joiner.expectHead(getLast(later))
 	joiner.expectTransfers(history)
 	if earliest := joiner.chain.GetView().Earliest.Header.Position; earliest.GetSlot() != 0 {
@@ -477,24 +477,24 @@ func BenchmarkImport(b *testing.B) {
 				if senders[sender] == nil {
 					senders[sender] = network.NewSender(sender)
 				}
-				transfers[index] = senders[sender].Sign(random.Uint64N(accountCount), 1+random.Uint64N(10))
+				transfers[index] = senders[sender].SignTransfer(random.Uint64N(accountCount), 1+random.Uint64N(10))
 			}
 			first := network.ExtendCertified(network.Genesis)
 			measured := network.ExtendCertified(first, transfers...)
 			var elapsed time.Duration
 			for b.Loop() {
 				f := newFixture(b, network, chain.Options{})
-				f.Import(f.chain, first)
+				f.ImportBlocks(f.chain, first)
 				start := time.Now()
 				block, err := types.DecodeBlock(measured.Encode())
-				mustSucceed(b, errors.Join(err, f.chain.Import(block)))
+				mustSucceed(b, errors.Join(err, f.chain.ImportBlock(block)))
 				f.chain.SyncBlocks()
 				elapsed += time.Since(start)
 				f.expectHead(measured)
 				if len(block.Body.Transfers) != len(transfers) {
 					b.Fatalf("transfer_count=%d, expected %d", len(block.Body.Transfers), len(transfers))
 				}
-				f.close()
+				f.closeStore()
 				f.chain = nil
 			}
 			b.ReportMetric(0, "ns/op")
@@ -513,10 +513,10 @@ func BenchmarkFindTransfers(b *testing.B) {
 			if senders[index] == nil {
 				senders[index] = f.NewSender(uint64(index))
 			}
-			transfers[index] = senders[index].Sign(0, 1)
+			transfers[index] = senders[index].SignTransfer(0, 1)
 		}
 		tip = f.ExtendCertified(tip, transfers...)
-		f.Import(f.chain, tip)
+		f.ImportBlocks(f.chain, tip)
 	}
 	ids := make([]types.TransferID, 40*500)
 	for index := range ids {
@@ -548,21 +548,21 @@ func TestOrphanedBlocksAreFreedInASharedVolume(t *testing.T) {
 	const transferCount = 2000
 	f := newFixture(t, testchain.New(t, 8, transferCount), chain.Options{})
 	senders, orphanedSender := f.newSenders(), f.NewSender(3)
-	canonical := f.extend(f.Genesis, senders, 2, false, 1)
+	canonical := f.extendChain(f.Genesis, senders, 2, false, 1)
 	var transfers []types.SignedTransfer
 	for range transferCount {
-		transfers = append(transfers, orphanedSender.Sign(0, 1))
+		transfers = append(transfers, orphanedSender.SignTransfer(0, 1))
 	}
-	f.Import(f.chain, f.Extend(getLast(canonical), 3, types.BlockBody{Transfers: transfers}))
-	canonical = append(canonical, f.extend(getLast(canonical), senders, 6, true, 2)...)
-	f.close()
+	f.ImportBlocks(f.chain, f.ExtendChain(getLast(canonical), 3, types.BlockBody{Transfers: transfers}))
+	canonical = append(canonical, f.extendChain(getLast(canonical), senders, 6, true, 2)...)
+	f.closeStore()
 	allocatedBytes := countAllocatedBytes(t, filepath.Join(f.directory, "chain", "blocks", "*"))
 	if runtime.GOOS == "linux" && allocatedBytes > transferCount*types.SignedTransferBytes/4 {
 		t.Errorf("NODE-STORE-4: allocated_bytes=%d, expected less than a quarter of the orphaned block", allocatedBytes)
 	}
 	// Rebuilding the index reads across the freed range.
 	mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
-	f.open()
+	f.openStore()
 	f.expectHead(getLast(canonical))
 	f.expectTransfers(canonical)
 }
@@ -580,10 +580,10 @@ func BenchmarkAcknowledge100(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		for index, sender := range senders {
-			batch[index] = sender.Sign(0, 1)
+			batch[index] = sender.SignTransfer(0, 1)
 		}
 		b.StartTimer()
-		answers, err := transfers.Submit(batch)
+		answers, err := transfers.SubmitTransfers(batch)
 		if err != nil || answers[0].Status != pool.StatusPending {
 			b.Fatalf("answers=%+v error=%v, expected pending", answers, err)
 		}

@@ -27,7 +27,7 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(position 
 			readErr, errorLocation = err, location
 		}
 	}
-	matches, err := s.index.Find(ids, func(location uint64) bool {
+	matches, err := s.index.FindTransfers(ids, func(location uint64) bool {
 		result, isKnown := isCanonicalAt[location]
 		if !isKnown {
 			useUnlessPruned(location, func(block *blockRecord) error {

@@ -17,7 +17,7 @@ import (
 // backfillBatchBytes of blocks, or the rest of a response, share one commit.
 const backfillBatchBytes = 1 << 20
 
-// backfillState belongs to the goroutine that calls Backfill.
+// backfillState belongs to the goroutine that calls StepBackfill.
 type backfillState struct {
 	requestCount int
 	nextPinLogAt time.Duration
@@ -27,9 +27,9 @@ type backfillState struct {
 	startAt time.Duration
 }
 
-// Backfill makes one request of SYNC-BACKFILL-1 or SYNC-PIN-1, if one is due, and returns the time after which to call it again.
+// StepBackfill makes one request of SYNC-BACKFILL-1 or SYNC-PIN-1, if one is due, and returns the time after which to call it again.
 // An error is fatal: the finalized chain contradicts the pin, or the history from before a checkpoint sync.
-func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
+func (s *Syncer) StepBackfill(ctx context.Context) (time.Duration, error) {
 	if !s.Chain.IsPinEstablished() {
 		if err := s.Chain.CheckPin(); err != nil {
 			return 0, err

@@ -19,7 +19,7 @@ import (
 func extendChain(network *testchain.Network, target *chain.Chain, tip *testchain.Tip, blockCount int) (blocks []*testchain.Tip) {
 	for range blockCount {
 		tip = network.ExtendCertified(tip)
-		network.Import(target, tip)
+		network.ImportBlocks(target, tip)
 		blocks = append(blocks, tip)
 	}
 	return blocks
@@ -27,20 +27,21 @@ func extendChain(network *testchain.Network, target *chain.Chain, tip *testchain
 
 func TestBackfilledBlockIsDurableWhenVisible(t *testing.T) {
 	network, disk := testchain.New(t, 1, 1), new(memstore.Store)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	blocks := extendChain(network, server, network.Genesis, 10)
 	anchor, err := server.GetAnchor()
-	joiner := network.Open(disk, chain.Options{})
+	joiner := network.OpenChain(disk, chain.Options{})
 	if err := errors.Join(err, joiner.ApplyAnchor(anchor, blocks[7].Block, blocks[7].State)); err != nil {
 		t.Fatal(err)
 	}
 	syncer := New(Options{Chain: joiner, Clock: network.Clock, Network: &repeatingPeer{frame: blocks[6].Encode()},
 		Logger: slog.New(slog.DiscardHandler), Host: inlineHost{joiner}})
 	syncer.state, syncer.backfill.startAt = Ready, 1
-	if _, err := syncer.Backfill(t.Context()); err != nil {
+	if _, err := syncer.StepBackfill(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	visibleSlot, durableSlot := joiner.GetView().Earliest.Header.Position, network.Open(disk.CopyDurable(), chain.Options{}).GetView().Earliest.Header.Position
+	restarted := network.OpenChain(disk.CopyDurable(), chain.Options{})
+	visibleSlot, durableSlot := joiner.GetView().Earliest.Header.Position, restarted.GetView().Earliest.Header.Position
 	if visibleSlot.GetSlot() != 7 || durableSlot.GetSlot() != 7 {
 		t.Fatalf("NODE-STORE-2: earliest_slot=%d before a power loss and %d after it, expected 7", visibleSlot, durableSlot)
 	}
@@ -48,11 +49,11 @@ func TestBackfilledBlockIsDurableWhenVisible(t *testing.T) {
 
 func TestBackfillFetchesRecordsAndPassesAStall(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	tip := extendChain(network, server, network.Genesis, 5)[4]
 	for _, slot := range []uint64{10, 80, 160} {
-		tip = network.Extend(tip, slot, types.BlockBody{})
-		network.Import(server, tip)
+		tip = network.ExtendChain(tip, slot, types.BlockBody{})
+		network.ImportBlocks(server, tip)
 		if slot > 10 { // No record covers the block at slot 10.
 			tip = extendChain(network, server, tip, 4)[3]
 		}
@@ -62,7 +63,7 @@ func TestBackfillFetchesRecordsAndPassesAStall(t *testing.T) {
 	syncer.state, syncer.backfill.startAt = Ready, 1
 	horizon := syncer.Chain.GetView().Horizon
 	for range 32 {
-		if _, err := syncer.Backfill(t.Context()); err != nil {
+		if _, err := syncer.StepBackfill(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -85,19 +86,19 @@ func (p upgradedPeers) ListStatuses() []wire.PeerStatus {
 	return []wire.PeerStatus{p.status, joiner}
 }
 
-func (p upgradedPeers) Request(ctx context.Context, request *wire.Request) error {
+func (p upgradedPeers) SendRequest(ctx context.Context, request *wire.Request) error {
 	switch {
 	case request.Peer != p.status.Key:
 		return wire.ErrUnavailable
 	case p.status.ConnectedAt == 0:
 		return wire.ErrInvalidRequest
 	}
-	return p.pruningPeer.Request(ctx, request)
+	return p.pruningPeer.SendRequest(ctx, request)
 }
 
 func TestRecordBackfillIsRepeatedAfterAPeerUpgrade(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	blocks := extendChain(network, server, network.Genesis, 84)
 	syncer, peer := newSyncerWithServer(network, server)
 	syncer.Step(t.Context())
@@ -139,19 +140,19 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, disk, options := testchain.New(t, 1, 1), new(memstore.Store), chain.Options{RetainEpochs: 2}
-			server := network.Open(new(memstore.Store), options)
+			server := network.OpenChain(new(memstore.Store), options)
 			tip := extendChain(network, server, network.Genesis, 44)[43]
 			for _, slot := range test.stallSlots {
 				var body types.BlockBody
 				if slot == test.certifiedSlot {
-					body.Certificates = []types.Certificate{network.Certify(tip)}
+					body.Certificates = []types.Certificate{network.CertifyBlock(tip)}
 				}
-				tip = network.Extend(tip, slot, body)
-				network.Import(server, tip)
+				tip = network.ExtendChain(tip, slot, body)
+				network.ImportBlocks(server, tip)
 			}
 			extendChain(network, server, tip, test.certifiedCount)
 			syncer, _ := newSyncerWithServer(network, server)
-			joiner := network.Open(disk, options)
+			joiner := network.OpenChain(disk, options)
 			syncer.Chain, syncer.Host = joiner, inlineHost{joiner}
 			syncer.Step(t.Context())
 			syncer.state, syncer.backfill.startAt = Ready, 1
@@ -159,11 +160,11 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 				if view := joiner.GetView(); view.GetEarliestSlot() > test.expectedSlot && view.GetEarliestSlot() <= joiner.GetRetentionLimit(view) {
 					t.Fatalf("API-SYNC-1: the backfill ended at earliest_slot=%d, expected %d", view.GetEarliestSlot(), test.expectedSlot)
 				}
-				if _, err := syncer.Backfill(t.Context()); err != nil {
+				if _, err := syncer.StepBackfill(t.Context()); err != nil {
 					t.Fatal(err)
 				}
 			}
-			for _, opened := range []*chain.Chain{joiner, network.Open(disk.CopyDurable(), options)} {
+			for _, opened := range []*chain.Chain{joiner, network.OpenChain(disk.CopyDurable(), options)} {
 				if view := opened.GetView(); view.GetEarliestSlot() > test.expectedSlot || opened.GetRetentionLimit(view) != test.expectedSlot {
 					t.Errorf("NODE-STORE-5: earliest_slot=%d backfill_slot=%d, expected %d", view.GetEarliestSlot(), opened.GetRetentionLimit(view), test.expectedSlot)
 				}

@@ -65,7 +65,7 @@ type chainFetch struct {
 	canContinue, refusesSurplus, hasCertifiedTarget bool
 }
 
-// fetchChains imports the chains of the peer's head and of its loose certificate, as far as they are needed.
+// fetchChains imports the chains of the peer's head and of its unincluded certificate, as far as they are needed.
 func (f *fetch) fetchChains() {
 	hinted := f.takeHint(f.peer.Key)
 	err := f.fetchChain(wire.RequestBlocksAfter, f.isCertifiedHead(), func() bool { return f.needsParent(hinted) || f.needsBlocks(&f.peer) })
@@ -80,7 +80,7 @@ func (f *fetch) fetchChains() {
 	_ = f.fetchChain(wire.RequestCertifiedBlocksAfter, hinted.isVerified, func() bool { return f.needsCertifiedBlock(hinted) })
 	if !f.needsCertifiedBlock(hinted) {
 		// If it is invalid, its repetition after the next status costs the peer its score.
-		_ = f.HandleLooseCertificate(f.peer.Key, hinted.certificate)
+		_ = f.HandleUnincludedCertificate(f.peer.Key, hinted.certificate)
 	}
 }
 
@@ -179,7 +179,7 @@ func (f *chainFetch) importDeferred() error {
 	return nil
 }
 
-// importBlock returns wire.ErrStop if the rest of the chain is of no use.
+// importBlock returns wire.ErrStop if the rest of the chain cannot be imported.
 func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error) {
 	isSurplus := !f.Chain.IsKnown(block.Root) && !f.hasCertifiedTarget &&
 		len(f.Chain.Tree.ListEntriesAt(block.Header.Position))+len(f.Chain.Failures.ListFailedAt(block.Header.Position)) >= maxBlocksPerSlot

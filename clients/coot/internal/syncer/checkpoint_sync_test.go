@@ -24,7 +24,7 @@ type pruningPeer struct {
 	server serve.Server
 }
 
-func (p *pruningPeer) Request(_ context.Context, request *wire.Request) error {
+func (p *pruningPeer) SendRequest(_ context.Context, request *wire.Request) error {
 	if request.Kind == wire.RequestBlocksAfter {
 		return wire.ErrUnavailable
 	}
@@ -40,7 +40,7 @@ func (p *pruningPeer) Request(_ context.Context, request *wire.Request) error {
 
 func TestCheckpointSyncPassesAPostponedUpgrade(t *testing.T) {
 	network, outdated := testchain.New(t, 1, 1), testchain.New(t, 1, 1)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	extendChain(network, server, network.Genesis, 10)
 	// Only the joiner's state has the upgrade.
 	outdated.Genesis.State.ScheduleUpgrade(&outdated.Config, types.Upgrade{Version: types.HighestVersion + 1, Slot: 8})
@@ -60,7 +60,7 @@ func TestCheckpointSyncPassesAPostponedUpgrade(t *testing.T) {
 
 func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfOlder(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	blocks := extendChain(network, server, network.Genesis, 10)
 	anchor, err := server.GetAnchor()
 	if err != nil {
@@ -68,7 +68,7 @@ func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfOlder(t *testing.T) {
 	}
 	bundle := &proof.Bundle{CheckpointBundle: &types.CheckpointBundle{Anchor: *anchor}, Sets: server.GetView().Sets, AnchorBlock: blocks[7].Block}
 	for pinEpoch, isFatal := range map[uint64]bool{1: true, 2: false} {
-		joiner := network.Open(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: pinEpoch}})
+		joiner := network.OpenChain(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: pinEpoch}})
 		syncer := New(Options{Chain: joiner, Clock: network.Clock, Logger: slog.New(slog.DiscardHandler)})
 		syncer.anchors.pinnedHeader.Store(&types.BlockHeader{SetsRoot: types.Root{1}})
 		if err := syncer.ApplyBundle(bundle); (err != nil) != isFatal || joiner.GetView().Head.Header.GetSlot() != 0 {
@@ -85,7 +85,7 @@ type forgingPeer struct {
 	signature  types.BLSSignature
 }
 
-func (p *forgingPeer) Request(_ context.Context, request *wire.Request) error {
+func (p *forgingPeer) SendRequest(_ context.Context, request *wire.Request) error {
 	err := p.server.Serve(request.Kind, request.Payload, func(payload wire.Payload) error {
 		frame, err := io.ReadAll(payload)
 		if block, _ := types.DecodeBlock(frame); request.Kind == wire.RequestBlocksAfter && block.Root == p.forgedRoot {
@@ -102,7 +102,7 @@ func (p *forgingPeer) Request(_ context.Context, request *wire.Request) error {
 
 func TestReplayAfterAnAnchorChecksEveryHeaderSignature(t *testing.T) {
 	network := testchain.New(t, 1, 1, testchain.UseVersion3)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	tip := extendChain(network, server, network.Genesis, 8)[7]
 	var segments []*testchain.Tip
 	for range 5 {
@@ -112,8 +112,8 @@ func TestReplayAfterAnAnchorChecksEveryHeaderSignature(t *testing.T) {
 		}
 		segments = append(segments, tip)
 	}
-	network.Import(server, segments...)
-	server.HandleCertificate(new(network.Finalize(tip)), tip.State.Committee)
+	network.ImportBlocks(server, segments...)
+	server.HandleCertificate(new(network.FinalizeBlock(tip)), tip.State.Committee)
 	// Index 3 is in a full batch, and index 40 in one that the end of the response completes.
 	for _, validCount := range []int{3, 40, len(segments)} {
 		peer := &forgingPeer{server: serve.Server{Chain: server, OpenCheckpointSync: func(types.Root) state.Source { return nil }}}

@@ -41,11 +41,11 @@ func (p archivePeers) ListStatuses() []wire.PeerStatus {
 	return statuses
 }
 
-func (p archivePeers) Request(ctx context.Context, request *wire.Request) error {
+func (p archivePeers) SendRequest(ctx context.Context, request *wire.Request) error {
 	if request.Kind == wire.RequestAnchor && request.Peer != p.status.Key {
 		return wire.ErrUnavailable
 	}
-	return p.pruningPeer.Request(ctx, request)
+	return p.pruningPeer.SendRequest(ctx, request)
 }
 
 func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
@@ -66,16 +66,16 @@ func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := testchain.New(t, 1, 1)
-			own := extendChain(network, network.Open(new(memstore.Store), chain.Options{}), network.Genesis, 5)
-			server := network.Open(new(memstore.Store), chain.Options{})
-			next := network.Extend(own[test.sharedCount-1], test.nextSlot, types.BlockBody{})
-			network.Import(server, own[:test.sharedCount]...)
-			network.Import(server, next)
+			own := extendChain(network, network.OpenChain(new(memstore.Store), chain.Options{}), network.Genesis, 5)
+			server := network.OpenChain(new(memstore.Store), chain.Options{})
+			next := network.ExtendChain(own[test.sharedCount-1], test.nextSlot, types.BlockBody{})
+			network.ImportBlocks(server, own[:test.sharedCount]...)
+			network.ImportBlocks(server, next)
 			extendChain(network, server, next, 8)
 			syncer, peer := newSyncerWithServer(network, server)
 			peer.status.EarliestSlot = test.earliestSlot
 			syncer.Network = archivePeers{peer, test.archiveCount}
-			network.Import(syncer.Chain, own...)
+			network.ImportBlocks(syncer.Chain, own...)
 			finalized := syncer.Chain.GetView().Finalized
 			var output strings.Builder
 			syncer.Logger = slog.New(slog.NewTextHandler(&output, nil))
@@ -89,7 +89,7 @@ func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 				t.Fatalf("SYNC-JUMP-4: log=%q, expected names_damage=%t", output.String(), expected)
 			}
 			syncer.state, syncer.backfill.startAt = Ready, 1
-			if _, err := syncer.Backfill(t.Context()); errors.Is(err, chain.ErrFinalizedConflict) != test.isFatal {
+			if _, err := syncer.StepBackfill(t.Context()); errors.Is(err, chain.ErrFinalizedConflict) != test.isFatal {
 				t.Fatalf("SYNC-JUMP-4: backfill error=%v, expected is_fatal=%t", err, test.isFatal)
 			}
 		})

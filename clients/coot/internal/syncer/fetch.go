@@ -133,7 +133,7 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handle
 	}
 	startedAt := f.Clock.Elapsed()
 	noteProgress()
-	err := f.Network.Request(ctx, request)
+	err := f.Network.SendRequest(ctx, request)
 	f.progressAt.Store(processingLocally)
 	// A timeout that spans this node's own pause is not the peer's.
 	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.getPeriodStart() {

@@ -34,8 +34,8 @@ type slowFetchFixture struct {
 func newSlowFetchFixture(t *testing.T) *slowFetchFixture {
 	network := testchain.New(t, 4, 1)
 	f := &slowFetchFixture{t: t, network: network, head: network.ExtendCertified(network.Genesis), frames: make(chan []byte)}
-	blockChain := network.Open(new(memstore.Store), chain.Options{})
-	network.Import(blockChain, f.head)
+	blockChain := network.OpenChain(new(memstore.Store), chain.Options{})
+	network.ImportBlocks(blockChain, f.head)
 	network.Clock.Set(network.GetSlotStart(20))
 	f.syncer = New(Options{
 		Chain: blockChain, Clock: network.Clock, Network: f, Logger: slog.New(slog.DiscardHandler),
@@ -59,7 +59,7 @@ func (f *slowFetchFixture) ListStatuses() []wire.PeerStatus {
 	}
 }
 
-func (f *slowFetchFixture) Request(ctx context.Context, request *wire.Request) error {
+func (f *slowFetchFixture) SendRequest(ctx context.Context, request *wire.Request) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -84,7 +84,7 @@ func (f *slowFetchFixture) sendFrame(frame []byte) {
 func (f *slowFetchFixture) assertStateAfter(delay time.Duration, expected State) {
 	f.t.Helper()
 	f.network.Clock.Set(f.network.Clock.Now().Add(delay))
-	f.syncer.Tick()
+	f.syncer.HandleTick()
 	// The first Step may end a pass, and the second then runs the next one.
 	for range 2 {
 		f.syncer.Step(f.t.Context())

@@ -114,8 +114,8 @@ func (s *Syncer) NoteMissingParent(peer types.EdKey, parentRoot types.Root) {
 	s.editHint(peer, func(hinted *hint) { hinted.missingParent = &parentRoot })
 }
 
-// HandleLooseCertificate takes a certificate that follows a peer's status (NET-STATUS-3, SYNC-FETCH-4). An error wraps wire.ErrInvalid.
-func (s *Syncer) HandleLooseCertificate(peer types.EdKey, certificate *types.Certificate) error {
+// HandleUnincludedCertificate takes a certificate that follows a peer's status (NET-STATUS-3, SYNC-FETCH-4). An error wraps wire.ErrInvalid.
+func (s *Syncer) HandleUnincludedCertificate(peer types.EdKey, certificate *types.Certificate) error {
 	data := &certificate.Data
 	if data.IsFinalize() || !data.GetPosition().IsAfter(s.Chain.GetView().GetCertifiedPosition()) || s.Chain.Network.IsFuture(data.GetSlot(), s.Clock.Now()) {
 		return nil

@@ -10,13 +10,13 @@ import (
 
 func TestAnnouncedChildSegmentIsFetchedWithinHalfAnInterval(t *testing.T) {
 	network := testchain.New(t, 4, 1, testchain.UseVersion3)
-	head := network.Extend(network.Genesis, 1, types.BlockBody{})
+	head := network.ExtendChain(network.Genesis, 1, types.BlockBody{})
 	child := network.ExtendSegment(head)
 	network.Clock.Set(network.GetSlotStart(1))
 	peer := &repeatingPeer{frame: child.Encode()}
 	peer.status.Member, peer.status.Head = 1, child.Header
 	syncer := newSyncer(network, peer)
-	network.Import(syncer.Chain, head)
+	network.ImportBlocks(syncer.Chain, head)
 	wait := syncer.followPeers(t.Context())
 	if limit := syncer.Chain.GetSegmentInterval() / 2; wait > limit {
 		t.Fatalf("SYNC-FETCH-3: wait=%s, expected at most %s", wait, limit)

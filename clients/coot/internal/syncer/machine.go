@@ -25,8 +25,8 @@ type Network interface {
 	ListSilentStatuses() []wire.PeerStatus
 	// IsConfigured reports whether the node depends on peers (SYNC-ROUND-1).
 	IsConfigured() bool
-	// Request returns when the response has ended.
-	Request(ctx context.Context, request *wire.Request) error
+	// SendRequest returns when the response has ended.
+	SendRequest(ctx context.Context, request *wire.Request) error
 }
 
 // Host is what the syncer needs from the rest of the node.
@@ -66,7 +66,7 @@ type Options struct {
 	AssumeSynced bool
 }
 
-// Syncer fetches what the node lacks. It is safe for concurrent use, except that calls of Step must not overlap, nor those of Backfill.
+// Syncer fetches what the node lacks. It is safe for concurrent use, except that calls of Step must not overlap, nor those of StepBackfill.
 type Syncer struct {
 	Options
 	// The monitor decides the sync state. Syncer reads it, and reports the end of each pass to it.
@@ -87,7 +87,7 @@ type Syncer struct {
 	passes  passState
 	follow  followState
 	fetches []*fetch
-	// backfill belongs to Backfill.
+	// backfill belongs to StepBackfill.
 	backfill backfillState
 }
 

@@ -151,7 +151,7 @@ func (m *monitor) evaluateReadyNode() {
 	m.nextEvaluationAt = now + m.getDuration(timing.ReadinessInterval)
 	view.IsReady, view.ArePeersConfigured = true, m.isConfigured
 	view.BehindMs = uint64((now - cmp.Or(m.behindSince, now)).Milliseconds())
-	decision := readiness.Decide(view)
+	decision := readiness.DecideReadiness(view)
 	trackSince := func(since *time.Duration, isTrue bool) {
 		*since = cmp.Or(*since, now)
 		if !isTrue {
@@ -191,7 +191,7 @@ func (m *monitor) evaluatePass(summary passSummary) readiness.Decision {
 	view.IsBacked, view.ArePeersConfigured, view.HasMarker = m.Host.IsBacked(), m.Network.IsConfigured(), m.HasSyncedMarker()
 	view.IsAssumedSynced, view.IsSettled, view.IsFetching = m.isAssumedSynced(), summary.isSettled, summary.isFetching
 	view.IsInterrupted = m.getPeriodStart() != summary.periodStart
-	decision := readiness.Decide(view)
+	decision := readiness.DecideReadiness(view)
 	if decision.IsReady && isAfterGenesis {
 		m.writeSyncedMarker()
 	}
@@ -255,8 +255,8 @@ func (m *monitor) IsBehindSample() bool {
 	return m.state == Ready && m.majorityAheadSince > 0 && m.Clock.Elapsed() >= m.majorityAheadSince+m.getDuration(timing.Slot)
 }
 
-// Tick is the slot tick of SYNC-RETURN-1. Call it at least once a slot.
-func (m *monitor) Tick() {
+// HandleTick is the slot tick of SYNC-RETURN-1. Call it at least once a slot.
+func (m *monitor) HandleTick() {
 	isConfigured := m.Network.IsConfigured()
 	defer m.lock()()
 	m.isConfigured = isConfigured

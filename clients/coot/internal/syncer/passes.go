@@ -53,11 +53,11 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	}
 	current := s.passes.latest
 	// A checkpoint sync ends the pass, so that new nodes fetch blocks from the peers found meanwhile and not all from a boot node.
-	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.summarize().hasAppliedAnchor {
+	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
 		s.visitPeer(ctx, current, &current.peers[current.visitedCount])
 		current.visitedCount++
 	}
-	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.summarize().hasAppliedAnchor {
+	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
 		return wait
 	}
 	if s.extendPass(current) {
@@ -71,7 +71,7 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 // A replay can take seconds, and the node must not become ready with the finalized block of its start.
 // It does so only once, because a slow node would find a further segment finalized each time.
 func (s *Syncer) extendPass(current *pass) bool {
-	if current.isExtended || current.summarize().hasAppliedAnchor {
+	if current.isExtended || current.mergeOutcomes().hasAppliedAnchor {
 		return false
 	}
 	current.isExtended = true
@@ -126,7 +126,7 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 	}
 	*peer = usable[index]
 	needsChain := s.needsBlocks(peer) || s.needsCertifiedBlock(s.listHints(usable)[peer.Key])
-	if !needsChain && !s.needsFetch(peer) && !s.isFutureFetchDue(peer) || s.reputation.isExcluded(peer.Key) && current.summarize().hasImported {
+	if !needsChain && !s.needsFetch(peer) && !s.isFutureFetchDue(peer) || s.reputation.isExcluded(peer.Key) && current.mergeOutcomes().hasImported {
 		return
 	}
 	started := s.startFetch(ctx, *peer, func(f *fetch) {
@@ -159,8 +159,8 @@ func (s *Syncer) delaysExit(open *fetch) bool {
 	return open.hasImportedBlock.Load() || s.passes.firstBlockFetches[open.peer.Member] == open
 }
 
-// summarize returns the union of the outcomes of the fetches that have ended.
-func (p *pass) summarize() (union outcome) {
+// mergeOutcomes returns the union of the outcomes of the fetches that have ended.
+func (p *pass) mergeOutcomes() (union outcome) {
 	for _, ended := range p.fetches {
 		if ended.isDone.Load() {
 			union.hasImported = union.hasImported || ended.hasImported
@@ -173,7 +173,7 @@ func (p *pass) summarize() (union outcome) {
 }
 
 func (s *Syncer) finishPass(finished *pass) {
-	passes, result := &s.passes, finished.summarize()
+	passes, result := &s.passes, finished.mergeOutcomes()
 	finished.isFinished = true
 	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(timing.Slot), checkpointSyncIfFar
 	if waitEndsAt := passes.firstStatusAt + s.getDuration(timing.Slot); passes.firstStatusAt > 0 && finished.startedAt < waitEndsAt {

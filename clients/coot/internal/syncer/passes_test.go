@@ -24,9 +24,9 @@ func (p *advancingPeers) ListStatuses() []wire.PeerStatus {
 	return append(p.pruningPeer.ListStatuses(), p.restarted...)
 }
 
-func (p *advancingPeers) Request(ctx context.Context, request *wire.Request) error {
+func (p *advancingPeers) SendRequest(ctx context.Context, request *wire.Request) error {
 	if request.Kind != wire.RequestBlocksAfter {
-		return p.pruningPeer.Request(ctx, request)
+		return p.pruningPeer.SendRequest(ctx, request)
 	}
 	defer runHookOnce(&p.afterBlocks)
 	for _, block := range p.blocks {
@@ -40,10 +40,10 @@ func (p *advancingPeers) Request(ctx context.Context, request *wire.Request) err
 // With a peer of another client that is not ready, the row low_horizon of SYNC-READY-2 does not apply (bug 989).
 func TestPassFetchesARecordThatIsAnnouncedDuringItsReplay(t *testing.T) {
 	network := testchain.New(t, 1, 1, testchain.UseVersion3)
-	server := network.Open(new(memstore.Store), chain.Options{})
+	server := network.OpenChain(new(memstore.Store), chain.Options{})
 	blocks := extendChain(network, server, network.Genesis, 3)
 	finalizeBlock := func(block *testchain.Tip) {
-		server.HandleCertificate(new(network.Finalize(block)), block.State.Committee)
+		server.HandleCertificate(new(network.FinalizeBlock(block)), block.State.Committee)
 	}
 	finalizeBlock(blocks[1])
 	syncer, peer := newSyncerWithServer(network, server)

@@ -53,7 +53,7 @@ func newPauseFixture(t *testing.T, wasSynced bool) *pauseFixture {
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(pauseSlots))
 	f := &pauseFixture{t: t, clock: &steppingClock{Manual: network.Clock}}
-	blockChain := network.Open(new(memstore.Store), chain.Options{})
+	blockChain := network.OpenChain(new(memstore.Store), chain.Options{})
 	f.syncer = New(Options{
 		Chain: blockChain, Clock: f.clock, Network: f, Logger: slog.New(slog.DiscardHandler),
 		Host: inlineHost{blockChain}, AssumeSynced: wasSynced,
@@ -72,7 +72,7 @@ func (f *pauseFixture) ListStatuses() []wire.PeerStatus {
 	})
 }
 
-func (f *pauseFixture) Request(context.Context, *wire.Request) error {
+func (f *pauseFixture) SendRequest(context.Context, *wire.Request) error {
 	return wire.ErrUnavailable
 }
 
@@ -112,9 +112,9 @@ func (f *pauseFixture) assertStateAfterStep(expected State) {
 func TestPauseWhileSyncingStartsNewPeriod(t *testing.T) {
 	for name, interrupt := range map[string]func(*pauseFixture){
 		"pause between passes":  (*pauseFixture).simulatePause,
-		"pause before a tick":   func(f *pauseFixture) { f.simulatePause(); f.syncer.Tick() },
+		"pause before a tick":   func(f *pauseFixture) { f.simulatePause(); f.syncer.HandleTick() },
 		"pause during a pass":   func(f *pauseFixture) { f.afterList = f.simulatePause },
-		"pause during a tick":   func(f *pauseFixture) { f.clock.afterRead = f.simulatePause; f.syncer.Tick() },
+		"pause during a tick":   func(f *pauseFixture) { f.clock.afterRead = f.simulatePause; f.syncer.HandleTick() },
 		"pause before the exit": func(f *pauseFixture) { f.afterList = func() { f.afterList = f.simulatePause } },
 		"forward clock step":    func(f *pauseFixture) { f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots) },
 		"backward clock step":   func(f *pauseFixture) { f.clock.offset = -f.syncer.Chain.Network.GetDuration(maxTickDistanceSlots + 2) },
@@ -134,7 +134,7 @@ func TestStatusFromBeforeClockStepCompletesNoPass(t *testing.T) {
 	f := newPauseFixture(t, true)
 	f.prepareExit()
 	f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots)
-	f.syncer.Tick()
+	f.syncer.HandleTick()
 	// An unverified peer's status starts the passes, while the other peer is still live by the monotonic clock.
 	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, Member: wire.GetUnverifiedMember(types.EdKey{1})})
 	f.assertStateAfterStep(Syncing)

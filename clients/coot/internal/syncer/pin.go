@@ -53,7 +53,7 @@ func (s *Syncer) surveyPin() (isUnavailable bool, earliestSlot uint64) {
 	return isUnavailable, earliestSlot
 }
 
-// logUnavailablePin belongs to the goroutine that calls Backfill.
+// logUnavailablePin belongs to the goroutine that calls StepBackfill.
 func (s *Syncer) logUnavailablePin() {
 	isUnavailable, earliestSlot := s.surveyPin()
 	if now := s.Clock.Elapsed(); isUnavailable && now >= s.backfill.nextPinLogAt {

@@ -15,16 +15,16 @@ import (
 func TestPrunedPinIsReportedAndExcludesNoPeer(t *testing.T) {
 	for earliestSlot, isPruned := range map[uint64]bool{1: false, 9: true} {
 		network := testchain.New(t, 1, 1)
-		server := network.Open(new(memstore.Store), chain.Options{})
+		server := network.OpenChain(new(memstore.Store), chain.Options{})
 		extendChain(network, server, network.Genesis, 12)
 		syncer, peer := newSyncerWithServer(network, server)
 		var log bytes.Buffer
-		syncer.Chain = network.Open(new(memstore.Store), chain.Options{Pin: &chain.Pin{Root: types.Root{1}, Epoch: 1}})
+		syncer.Chain = network.OpenChain(new(memstore.Store), chain.Options{Pin: &chain.Pin{Root: types.Root{1}, Epoch: 1}})
 		syncer.Logger, peer.status.EarliestSlot = slog.New(slog.NewTextHandler(&log, nil)), earliestSlot
 		for slot := range int64(4) {
 			network.Clock.Set(network.GetSlotStart(12 + slot))
 			syncer.Step(t.Context())
-			if _, err := syncer.Backfill(t.Context()); err != nil {
+			if _, err := syncer.StepBackfill(t.Context()); err != nil {
 				t.Fatal(err)
 			}
 		}

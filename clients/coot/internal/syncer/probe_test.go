@@ -15,7 +15,7 @@ import (
 func TestProbeEndsReadinessOnlyWithAValidRecord(t *testing.T) {
 	for isValid, expected := range map[bool]State{true: Syncing, false: Ready} {
 		network := testchain.New(t, 1, 1)
-		server := network.Open(new(memstore.Store), chain.Options{})
+		server := network.OpenChain(new(memstore.Store), chain.Options{})
 		extendChain(network, server, network.Genesis, 5)
 		record := *server.GetView().Record
 		if !isValid {
@@ -34,8 +34,8 @@ func TestProbeEndsReadinessOnlyWithAValidRecord(t *testing.T) {
 // stoppingPeer treats wire.ErrStop as success, like the real network.
 type stoppingPeer struct{ *repeatingPeer }
 
-func (p stoppingPeer) Request(ctx context.Context, request *wire.Request) error {
-	if err := p.repeatingPeer.Request(ctx, request); !errors.Is(err, wire.ErrStop) {
+func (p stoppingPeer) SendRequest(ctx context.Context, request *wire.Request) error {
+	if err := p.repeatingPeer.SendRequest(ctx, request); !errors.Is(err, wire.ErrStop) {
 		return err
 	}
 	return nil

@@ -28,7 +28,7 @@ func (f readinessFixture) runSlots(slotCount int, edit func(*wire.PeerStatus), m
 			f.receiveStatus(wire.PeerStatus{Key: types.EdKey{byte(member)}, Member: member, IsEstablished: true})
 			edit(&f.statuses[len(f.statuses)-1])
 		}
-		f.syncer.Tick()
+		f.syncer.HandleTick()
 		f.syncer.Step(f.t.Context())
 	}
 }
@@ -97,7 +97,7 @@ func TestCertificateEndsReadinessWithoutATick(t *testing.T) {
 
 func TestExcludedPeerIsUsedIfNoOtherHasTheWaitingSource(t *testing.T) {
 	f, network := newReadinessFixture(t), testchain.New(t, 1, 1)
-	blocks := extendChain(network, network.Open(new(memstore.Store), chain.Options{}), network.Genesis, 3)
+	blocks := extendChain(network, network.OpenChain(new(memstore.Store), chain.Options{}), network.Genesis, 3)
 	f.syncer.Chain.HandleCertificate(&blocks[2].Body.Certificates[0], network.Genesis.State.Committee)
 	server := wire.PeerStatus{Key: types.EdKey{2}, Member: 2, Status: types.Status{FinalizedHorizon: types.NewSlotPosition(1)}}
 	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, Member: 1})
@@ -178,7 +178,7 @@ func TestRecentCertificateAboveTheHeadKeepsTheNodeSyncing(t *testing.T) {
 
 func (f readinessFixture) receiveCertificateOfMissingBlock() {
 	network := testchain.New(f.t, 1, 1)
-	missing := network.Extend(network.Genesis, pauseSlots, types.BlockBody{})
+	missing := network.ExtendChain(network.Genesis, pauseSlots, types.BlockBody{})
 	f.syncer.Chain.HandleCertificate(&network.ExtendCertified(missing).Body.Certificates[0], missing.State.Committee)
 }
 

@@ -25,7 +25,7 @@ func getConnectionID(peer wire.PeerStatus) connectionID {
 	return connectionID{peer.Key, peer.ConnectedAt}
 }
 
-// recordBackfill is the progress of SYNC-BACKFILL-2. It belongs to the goroutine that calls Backfill.
+// recordBackfill is the progress of SYNC-BACKFILL-2. It belongs to the goroutine that calls StepBackfill.
 type recordBackfill struct {
 	isDone bool
 	// next is the position from which blocks are yet to be tested.

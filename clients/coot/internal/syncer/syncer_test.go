@@ -27,7 +27,7 @@ func (p *repeatingPeer) ListStatuses() []wire.PeerStatus     { return []wire.Pee
 func (*repeatingPeer) ListSilentStatuses() []wire.PeerStatus { return nil }
 func (p *repeatingPeer) IsConfigured() bool                  { return true }
 
-func (p *repeatingPeer) Request(_ context.Context, request *wire.Request) error {
+func (p *repeatingPeer) SendRequest(_ context.Context, request *wire.Request) error {
 	p.requestCount++
 	p.payloads = append(p.payloads, request.Payload)
 	if p.requestCount > 100 {
@@ -47,11 +47,11 @@ func (inlineHost) IsBacked() bool                         { return true }
 func (inlineHost) HandleStateChange()                     {}
 func (inlineHost) StartJob(job func())                    { job() }
 func (inlineHost) Exit(err error)                         { panic(err) }
-func (h inlineHost) ImportBlock(block *types.Block) error { return h.chain.Import(block) }
+func (h inlineHost) ImportBlock(block *types.Block) error { return h.chain.ImportBlock(block) }
 
 func newSyncer(network *testchain.Network, peer *repeatingPeer) *Syncer {
 	peer.status.ReceivedAt, peer.status.ClockMs = network.Clock.Elapsed(), uint64(network.Clock.Now().UnixMilli())
-	blockChain := network.Open(new(memstore.Store), chain.Options{})
+	blockChain := network.OpenChain(new(memstore.Store), chain.Options{})
 	return New(Options{
 		Chain: blockChain, Clock: network.Clock, Network: peer, Logger: slog.New(slog.DiscardHandler),
 		Host: inlineHost{blockChain},
@@ -74,7 +74,7 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1),
 		JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
-	network.Import(syncer.Chain, known)
+	network.ImportBlocks(syncer.Chain, known)
 	syncer.Step(t.Context())
 	if peer.requestCount != 2 || syncer.RefreshState() != Syncing {
 		t.Fatalf("SYNC-FETCH-2: request_count=%d state=%s, expected 2 and syncing", peer.requestCount, syncer.RefreshState())
@@ -87,7 +87,7 @@ func TestKnownBlockIsProgressAndTheNextFetchResumesAfterIt(t *testing.T) {
 	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1),
 		JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
-	network.Import(syncer.Chain, known, network.Extend(known, 2, types.BlockBody{}))
+	network.ImportBlocks(syncer.Chain, known, network.ExtendChain(known, 2, types.BlockBody{}))
 	peer.beforeResponse = func() { network.Clock.Set(network.GetSlotStart(5)) }
 	syncer.Step(t.Context())
 	if syncer.reputation.exclusions[peer.status.Key].until > 0 {
@@ -110,9 +110,9 @@ func TestLocatorHasTheOldestBlockOfAPruningPeer(t *testing.T) {
 		JustifiedPosition: types.NewSlotPosition(39)}, EarliestSlot: earliestSlot}}}
 	syncer, blocks := newSyncer(network, peer), []*testchain.Tip{network.Genesis}
 	for slot := range uint64(40) {
-		blocks = append(blocks, network.Extend(blocks[slot], slot+1, types.BlockBody{}))
+		blocks = append(blocks, network.ExtendChain(blocks[slot], slot+1, types.BlockBody{}))
 	}
-	network.Import(syncer.Chain, blocks[1:]...)
+	network.ImportBlocks(syncer.Chain, blocks[1:]...)
 	syncer.Step(t.Context())
 	if request, err := types.Decode[types.BlocksAfterRequest](peer.payloads[0]); err != nil || !slices.Contains(request.Locator, blocks[earliestSlot].Root) {
 		t.Fatalf("SYNC-FETCH-2: error=%v, expected a locator with the block at slot=%d", err, earliestSlot)

@@ -74,11 +74,11 @@ func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, options ...fun
 		clock.NewManual(genesis.Config.GetSlotStart(0)), &Tip{block, genesisState}, t}
 }
 
-// Open opens a chain on a store, which it initializes if it is empty. The chain has its own signature caches.
-func (n *Network) Open(store chain.Store, options chain.Options) *chain.Chain {
+// OpenChain opens a chain on a store, which it initializes if it is empty. The chain has its own signature caches.
+func (n *Network) OpenChain(store chain.Store, options chain.Options) *chain.Chain {
 	n.t.Helper()
 	if chain.ReadOrigin(store) == nil {
-		chain.Initialize(store, n.Config, &n.Genesis.Header, n.Genesis.State)
+		chain.InitializeStore(store, n.Config, &n.Genesis.Header, n.Genesis.State)
 	}
 	options.Store, options.Clock, options.Logger = store, n.Clock, slog.New(slog.DiscardHandler)
 	options.LoadGenesis = func() (*state.State, error) { return n.Genesis.State, nil }
@@ -92,42 +92,43 @@ func (n *Network) Open(store chain.Store, options chain.Options) *chain.Chain {
 	return opened
 }
 
-// Extend returns a signed child of parent, and moves the clock up to its slot. Invalid items of body are left out.
-func (n *Network) Extend(parent *Tip, slot uint64, body types.BlockBody) *Tip {
+// ExtendChain returns a signed child of parent, and moves the clock up to its slot. Invalid items of body are left out.
+func (n *Network) ExtendChain(parent *Tip, slot uint64, body types.BlockBody) *Tip {
 	return n.ExtendAt(parent, parent.State.GetUpgrade().GetInitialPosition(slot), body)
 }
 
 // ExtendSegment returns the next segment of the parent's view, which has the parent's certificate.
 func (n *Network) ExtendSegment(parent *Tip, transfers ...types.SignedTransfer) *Tip {
-	return n.ExtendAt(parent, parent.Header.Position.GetSuccessor(), types.BlockBody{Certificates: []types.Certificate{n.Certify(parent)}, Transfers: transfers})
+	body := types.BlockBody{Certificates: []types.Certificate{n.CertifyBlock(parent)}, Transfers: transfers}
+	return n.ExtendAt(parent, parent.Header.Position.GetSuccessor(), body)
 }
 
-// ExtendAt is Extend for any position.
+// ExtendAt is ExtendChain for any position.
 func (n *Network) ExtendAt(parent *Tip, position types.Position, body types.BlockBody) *Tip {
 	if start := n.GetSlotStart(int64(position.GetSlot())); start.After(n.Clock.Now()) {
 		n.Clock.Set(start)
 	}
 	transfers := types.HashedTransfers{Transfers: body.Transfers, Hashes: types.HashTransfers(body.Transfers)}
-	block, post := n.Build(&parent.Header, parent.State, position, &transition.Candidates{Body: body, Transfers: []types.HashedTransfers{transfers}})
+	block, post := n.BuildBlock(&parent.Header, parent.State, position, &transition.Candidates{Body: body, Transfers: []types.HashedTransfers{transfers}})
 	return &Tip{block.WithSignature(n.signAsGroup(block.Header.Proposer, n.GetHeaderSigningRoot(&block.Header)).Bytes()), post}
 }
 
-// ExtendCertified is Extend at the next slot with a certificate of parent, which finalizes what parent has justified.
+// ExtendCertified is ExtendChain at the next slot with a certificate of parent, which finalizes what parent has justified.
 func (n *Network) ExtendCertified(parent *Tip, transfers ...types.SignedTransfer) *Tip {
 	body := types.BlockBody{Transfers: transfers}
 	if parent.Header.Height > 0 {
-		body.Certificates = []types.Certificate{n.Certify(parent)}
+		body.Certificates = []types.Certificate{n.CertifyBlock(parent)}
 	}
-	return n.Extend(parent, parent.Header.GetSlot()+1, body)
+	return n.ExtendChain(parent, parent.Header.GetSlot()+1, body)
 }
 
-// Certify returns a block's certificate with the commit votes of all groups.
-func (n *Network) Certify(block *Tip) types.Certificate {
+// CertifyBlock returns a block's certificate with the commit votes of all groups.
+func (n *Network) CertifyBlock(block *Tip) types.Certificate {
 	return n.SignCertificate(block.State.GetVoteData(block.Root), 0, 1, 2, 3)
 }
 
-// Finalize returns a block's proof, in the form in which the grid delivers it.
-func (n *Network) Finalize(block *Tip) types.Certificate {
+// FinalizeBlock returns a block's proof, in the form in which the grid delivers it.
+func (n *Network) FinalizeBlock(block *Tip) types.Certificate {
 	data := block.State.GetVoteData(block.Root)
 	return n.SignCertificate(data.GetFinalizeData(), 0, 1, 2, 3)
 }
@@ -160,11 +161,11 @@ func (n *Network) SignRoute(route types.Route) *types.SignedRoute {
 	return &types.SignedRoute{Route: route, Signature: n.signAsGroup(route.GroupID, n.Domains.Route.GetSigningRoot(types.ComputeRoot(&route))).Bytes()}
 }
 
-// Import imports blocks and fails the test on an error.
-func (n *Network) Import(target *chain.Chain, blocks ...*Tip) {
+// ImportBlocks imports blocks and fails the test on an error.
+func (n *Network) ImportBlocks(target *chain.Chain, blocks ...*Tip) {
 	n.t.Helper()
 	for _, block := range blocks {
-		if err := target.Import(block.Block); err != nil {
+		if err := target.ImportBlock(block.Block); err != nil {
 			n.t.Fatalf("import slot=%d: %v", block.Header.Position, err)
 		}
 	}
@@ -186,13 +187,13 @@ func (n *Network) NewSender(index uint64) *Sender {
 func (s *Sender) SignPayment(recipient, amount uint64, reference types.Reference, writer, checkedHeight uint64) types.SignedTransfer {
 	plain := s.next
 	s.next.SenderWord, s.next.Reference = writer<<32|plain.SenderWord, reference
-	signed := s.Sign(checkedHeight<<32|recipient, amount)
+	signed := s.SignTransfer(checkedHeight<<32|recipient, amount)
 	s.next.SenderWord, s.next.Reference = plain.SenderWord, plain.Reference
 	return signed
 }
 
-// Sign returns the next transfer.
-func (s *Sender) Sign(recipient, amount uint64) types.SignedTransfer {
+// SignTransfer returns the next transfer.
+func (s *Sender) SignTransfer(recipient, amount uint64) types.SignedTransfer {
 	signed := types.SignedTransfer{Transfer: s.next}
 	signed.Transfer.RecipientWord, signed.Transfer.Amount = recipient, amount
 	hash := GetID(signed).Hash

@@ -127,9 +127,9 @@ func SortPositions(transfers []types.SignedTransfer) []uint32 {
 	return positions
 }
 
-// Add indexes a valid block that occupies the log positions [location, end). It reports whether Compact has work.
+// AddBlock indexes a valid block that occupies the log positions [location, end). It reports whether CompactRuns has work.
 // If compaction has fallen behind, it writes the runs in memory itself.
-func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, positions []uint32) (needsCompaction bool, err error) {
+func (x *Index) AddBlock(location, end uint64, transfers []types.SignedTransfer, positions []uint32) (needsCompaction bool, err error) {
 	var encoded []byte
 	for start := 0; start < len(positions); {
 		first := &transfers[positions[start]].Transfer
@@ -146,7 +146,7 @@ func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, posi
 	fullness := x.getFullness()
 	x.mutex.Unlock()
 	if fullness >= 2 {
-		err = x.flush()
+		err = x.flushRun()
 	}
 	return fullness >= 1, err
 }
@@ -183,7 +183,7 @@ func (x *Index) writeRun(start uint64, inputs []*sortedRun) (*sortedRun, error) 
 	return output, x.openRun(output)
 }
 
-func (x *Index) flush() error {
+func (x *Index) flushRun() error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
 	x.mutex.RLock()
@@ -219,9 +219,9 @@ func (x *Index) findMergeInputs() (first int, inputs []*sortedRun) {
 	return first, slices.Clone(inputs)
 }
 
-// Compact writes the runs in memory and merges files, so that their number is logarithmic in the history.
-func (x *Index) Compact() error {
-	if err := x.flush(); err != nil {
+// CompactRuns writes the runs in memory and merges files, so that their number is logarithmic in the history.
+func (x *Index) CompactRuns() error {
+	if err := x.flushRun(); err != nil {
 		return err
 	}
 	first, inputs := x.findMergeInputs()

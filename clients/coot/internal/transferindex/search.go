@@ -23,9 +23,9 @@ type query struct {
 	idIndex int
 }
 
-// Find returns a match for each of ids whose sender and nonce are in a block that isCanonical accepts.
+// FindTransfers returns a match for each of ids whose sender and nonce are in a block that isCanonical accepts.
 // It makes one ascending pass over each run, newest run first.
-func (x *Index) Find(ids []types.TransferID, isCanonical func(location uint64) bool) ([]Match, error) {
+func (x *Index) FindTransfers(ids []types.TransferID, isCanonical func(location uint64) bool) ([]Match, error) {
 	queries, matches := make([]query, 0, len(ids)), make([]Match, 0, len(ids))
 	for index, id := range ids {
 		if id.Sender < types.MaxAccounts {

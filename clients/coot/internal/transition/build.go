@@ -11,13 +11,15 @@ type Candidates struct {
 	Body types.BlockBody
 	// Attendance may be nil.
 	Attendance *types.Certificate
-	// Transfers must have been verified under the parent state's keys. Build does not modify them.
+	// Transfers must have been verified under the parent state's keys. BuildBlock does not modify them.
 	Transfers []types.HashedTransfers
 }
 
-// Build returns an unsigned block and its post-state. It takes the valid candidates up to the limits, so that an invalid one never
+// BuildBlock returns an unsigned block and its post-state. It takes the valid candidates up to the limits, so that an invalid one never
 // costs the block (FC-BUILD-3).
-func (p *Processor) Build(parent *types.BlockHeader, parentState *state.State, position types.Position, candidates *Candidates) (*types.Block, *state.State) {
+func (p *Processor) BuildBlock(
+	parent *types.BlockHeader, parentState *state.State, position types.Position, candidates *Candidates,
+) (*types.Block, *state.State) {
 	parentRoot, schedule := types.ComputeRoot(parent), parentState.GetSchedule(p.Network)
 	current := p.startExecution(parentState.Edit(), parentRoot, position, false)
 	current.appliesPolicy = true
@@ -46,7 +48,7 @@ func (p *Processor) Build(parent *types.BlockHeader, parentState *state.State, p
 	*header = types.BlockHeader{
 		Position: position, Proposer: schedule.GetChildProposer(parent, position), ParentRoot: parentRoot, BodyRoot: manifest.ComputeBodyRoot(),
 	}
-	post.Summarize(header)
+	post.FillHeader(header)
 	header.StateRoot = p.ComputeStateRoot(post)
 	return manifest.AssembleBlock(encodedBody, hashes), post
 }

@@ -13,7 +13,7 @@ func TestBuildLeavesOutAnInvalidCertificate(t *testing.T) {
 	certificate := network.ExtendCertified(parent).Body.Certificates[0]
 	// The point at infinity is the sum of valid votes under keys that cancel.
 	certificate.Commit.Signature = parent.State.Committee.NewEmptyAggregate().Signature
-	built := network.Extend(parent, 2, types.BlockBody{Certificates: []types.Certificate{certificate}})
+	built := network.ExtendChain(parent, 2, types.BlockBody{Certificates: []types.Certificate{certificate}})
 	if len(built.Body.Certificates) != 0 {
 		t.Fatalf("FC-BUILD-3: certificate_count=%d, expected 0", len(built.Body.Certificates))
 	}

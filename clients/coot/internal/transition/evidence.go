@@ -65,15 +65,15 @@ func (p *Processor) VerifyOffence(offence *Offence, groups []types.Group) error 
 }
 
 func (e *execution) applyBlockEvidence(evidence *types.BlockEvidence) error {
-	return e.convict(e.processor.GetBlockOffence(evidence))
+	return e.convictOffender(e.processor.GetBlockOffence(evidence))
 }
 
 func (e *execution) applyVoteEvidence(evidence *types.VoteEvidence) error {
-	return e.convict(e.processor.GetVoteOffence(evidence))
+	return e.convictOffender(e.processor.GetVoteOffence(evidence))
 }
 
-// convict takes the result of STF-EVIDENCE-1 and implements the remaining rules.
-func (e *execution) convict(offence *Offence, err error) error {
+// convictOffender takes the result of STF-EVIDENCE-1 and implements the remaining rules.
+func (e *execution) convictOffender(offence *Offence, err error) error {
 	if err == nil {
 		err = offence.CheckOffender(e.Groups)
 	}

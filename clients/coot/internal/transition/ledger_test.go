@@ -47,7 +47,7 @@ func BenchmarkReplay(b *testing.B) {
 			block := extend(parent, transferCount)
 			b.Run(fmt.Sprintf("version=%d/transfers=%d", version, transferCount), func(b *testing.B) {
 				for b.Loop() {
-					if _, err := network.Replay(parent.State, block.Block); err != nil || bytes.Count(block.Body.Results, []byte{types.ResultSettled}) != transferCount {
+					if _, err := network.ReplayBlock(parent.State, block.Block); err != nil || bytes.Count(block.Body.Results, []byte{types.ResultSettled}) != transferCount {
 						b.Fatalf("error=%v, expected %d settled transfers", err, transferCount)
 					}
 				}

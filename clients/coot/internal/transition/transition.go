@@ -53,20 +53,20 @@ type execution struct {
 
 // ApplyBody runs the transition from STF-SLOT-1 on. With an error, the state is the one at the point of failure.
 func (p *Processor) ApplyBody(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.apply(parent, block, false, p.ComputeStateRoot)
+	return p.applyBlock(parent, block, false, p.ComputeStateRoot)
 }
 
 // ApplyFinalBody is ApplyBody without signature checks, for a block that a verified finality proof covers (SYNC-JUMP-2).
 func (p *Processor) ApplyFinalBody(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.apply(parent, block, true, p.ComputeStateRoot)
+	return p.applyBlock(parent, block, true, p.ComputeStateRoot)
 }
 
-// Replay is ApplyBody without signature checks, for a block from this node's own store.
-func (p *Processor) Replay(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.apply(parent, block, true, (*state.State).ComputeRoot)
+// ReplayBlock is ApplyBody without signature checks, for a block from this node's own store.
+func (p *Processor) ReplayBlock(parent *state.State, block *types.Block) (*state.State, error) {
+	return p.applyBlock(parent, block, true, (*state.State).ComputeRoot)
 }
 
-// ReplayChain is Replay for one or more consecutive blocks, which readBlock provides. It copies and hashes each changed
+// ReplayChain is ReplayBlock for one or more consecutive blocks, which readBlock provides. It copies and hashes each changed
 // account once for all of them, and so checks only the last state root. An error does not tell which block is wrong.
 func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock func(index int) (*types.Block, error)) (*state.State, error) {
 	draft := parent.Edit()
@@ -88,7 +88,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	return post, nil
 }
 
-func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool, computeStateRoot func(*state.State) types.Root) (*state.State, error) {
+func (p *Processor) applyBlock(parent *state.State, block *types.Block, isTrusted bool, computeStateRoot func(*state.State) types.Root) (*state.State, error) {
 	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Position, isTrusted)
 	err := current.applyBody(block)
 	var post *state.State
@@ -105,7 +105,7 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 		return post, err
 	}
 	expected := block.Header
-	post.Summarize(&expected)
+	post.FillHeader(&expected)
 	expected.StateRoot = block.Header.StateRoot
 	if expected != block.Header {
 		return post, types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "header=%+v, expected %+v", block.Header, expected)

@@ -62,8 +62,8 @@ func countFixedBytes(fields []reflect.StructField) (byteCount int) {
 	return byteCount
 }
 
-// view returns a pointer to one shape that aliases value.
-func (s *shapes[T]) view(value *T, shape Shape) any {
+// selectView returns a pointer to one shape that aliases value.
+func (s *shapes[T]) selectView(value *T, shape Shape) any {
 	return reflect.NewAt(s.prefixes[shape], reflect.ValueOf(value).UnsafePointer()).Interface()
 }
 
@@ -78,7 +78,7 @@ func (s *shapes[T]) findShape(encoded []byte) Shape {
 // decodeWithCore decodes a container whose shape must be that of its field core.
 func (s *shapes[T]) decodeWithCore(value *T, core *StateCore, encoded []byte) error {
 	shape := s.findShape(encoded)
-	if err := codec.UnmarshalSSZ(s.view(value, shape), encoded); err != nil {
+	if err := codec.UnmarshalSSZ(s.selectView(value, shape), encoded); err != nil {
 		return err
 	}
 	if s.firstOffsets[shape] != s.firstOffsets[core.Shape] {
@@ -89,7 +89,7 @@ func (s *shapes[T]) decodeWithCore(value *T, core *StateCore, encoded []byte) er
 
 // The codec calls the following methods in place of its own reflection.
 
-func (g *Genesis) viewShape() any                  { return genesisShapes.view(g, g.Shape) }
+func (g *Genesis) viewShape() any                  { return genesisShapes.selectView(g, g.Shape) }
 func (g *Genesis) SizeSSZ() int                    { return len(Encode(g.viewShape())) }
 func (g *Genesis) MarshalSSZ() ([]byte, error)     { return codec.MarshalSSZ(g.viewShape()) }
 func (g *Genesis) HashTreeRoot() ([32]byte, error) { return codec.HashTreeRoot(g.viewShape()) }
@@ -102,7 +102,7 @@ func (g *Genesis) UnmarshalSSZ(encoded []byte) error {
 	return codec.UnmarshalSSZ(g.viewShape(), encoded)
 }
 
-func (c *StateCore) viewShape() any                  { return coreShapes.view(c, c.Shape) }
+func (c *StateCore) viewShape() any                  { return coreShapes.selectView(c, c.Shape) }
 func (c *StateCore) SizeSSZ() int                    { return len(Encode(c.viewShape())) }
 func (c *StateCore) MarshalSSZ() ([]byte, error)     { return codec.MarshalSSZ(c.viewShape()) }
 func (c *StateCore) HashTreeRoot() ([32]byte, error) { return codec.HashTreeRoot(c.viewShape()) }
@@ -115,7 +115,7 @@ func (c *StateCore) UnmarshalSSZ(encoded []byte) error {
 	return codec.UnmarshalSSZ(c.viewShape(), encoded)
 }
 
-func (f *FlatState) viewShape() any                  { return stateShapes.view(f, f.Core.Shape) }
+func (f *FlatState) viewShape() any                  { return stateShapes.selectView(f, f.Core.Shape) }
 func (f *FlatState) SizeSSZ() int                    { return len(Encode(f.viewShape())) }
 func (f *FlatState) MarshalSSZ() ([]byte, error)     { return codec.MarshalSSZ(f.viewShape()) }
 func (f *FlatState) HashTreeRoot() ([32]byte, error) { return codec.HashTreeRoot(f.viewShape()) }
@@ -127,7 +127,7 @@ func (f *FlatState) UnmarshalSSZ(encoded []byte) error {
 	return stateShapes.decodeWithCore(f, &f.Core, encoded)
 }
 
-func (m *StateManifest) viewShape() any                  { return manifestShapes.view(m, m.Core.Shape) }
+func (m *StateManifest) viewShape() any                  { return manifestShapes.selectView(m, m.Core.Shape) }
 func (m *StateManifest) SizeSSZ() int                    { return len(Encode(m.viewShape())) }
 func (m *StateManifest) MarshalSSZ() ([]byte, error)     { return codec.MarshalSSZ(m.viewShape()) }
 func (m *StateManifest) HashTreeRoot() ([32]byte, error) { return codec.HashTreeRoot(m.viewShape()) }

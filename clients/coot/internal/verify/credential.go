@@ -23,8 +23,8 @@ type CredentialHolder struct {
 	verifiedVersion [2]types.Root
 }
 
-// Check verifies a credential against the member registry of head (CRED-1 to CRED-5).
-func (h *CredentialHolder) Check(network *types.Network, head *state.State, now time.Time) error {
+// CheckCredential verifies a credential against the member registry of head (CRED-1 to CRED-5).
+func (h *CredentialHolder) CheckCredential(network *types.Network, head *state.State, now time.Time) error {
 	credential := &h.Signed.Credential
 	if credential.Role != h.Role || credential.Subject != h.Subject {
 		return types.Reject("CRED-1", types.CodeWrongSubject, "role=%d subject=%#x, expected role=%d subject=%#x",

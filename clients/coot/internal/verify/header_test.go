@@ -10,7 +10,7 @@ import (
 
 func TestJointCheckOfHeaderAndCertificateJudgesEachByItself(t *testing.T) {
 	network := testchain.New(t, 2, 1, testchain.UseVersion3)
-	parent := network.Extend(network.Genesis, 1, types.BlockBody{})
+	parent := network.ExtendChain(network.Genesis, 1, types.BlockBody{})
 	child, committee := network.ExtendSegment(parent), parent.State.Committee
 	key, valid := parent.State.Groups[child.Header.Proposer].PublicKey, child.Body.Certificates[0]
 	wrongSigners, wrongPlain := valid, valid

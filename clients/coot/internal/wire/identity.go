@@ -60,7 +60,7 @@ func (i *Identity) CheckCredential(holder *verify.CredentialHolder) error {
 	if member := holder.Signed.Credential.Member; i.IsDenied(member) {
 		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d is in --deny-members", member)
 	}
-	return holder.Check(i.Chain.Network, i.Chain.GetView().HeadState, i.Clock.Now())
+	return holder.CheckCredential(i.Chain.Network, i.Chain.GetView().HeadState, i.Clock.Now())
 }
 
 // IsDenied reports whether the operator refuses a member's credentials.

@@ -16,7 +16,7 @@ func TestRefusalChangesTheCredentialForThatPeerOnly(t *testing.T) {
 	credential := types.Credential{Role: types.RoleNode, Subject: testchain.GetPublicKey(1)}
 	current, next := network.SignCredential(credential, 1<<32), network.SignCredential(credential, 99)
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
-		Chain: network.Open(new(memstore.Store), chain.Options{}), Clock: network.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(1)),
+		Chain: network.OpenChain(new(memstore.Store), chain.Options{}), Clock: network.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(1)),
 		ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{current, next}, nil },
 	})
 	if err != nil {
