@@ -113,8 +113,10 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 	if len(e.subscribers) == 0 || !blockChain.IsPinEstablished() {
 		return
 	}
-	if block := update.Imported; isReady && block != nil {
-		e.publishEvent("block", object{"slot": formatNumber(block.Header.GetSlot()), "position": block.Header.Position, "block": block.Root})
+	if isReady && update.Imported != nil {
+		for _, block := range update.ListImported() {
+			e.publishEvent("block", object{"slot": formatNumber(block.Header.GetSlot()), "position": block.Header.Position, "block": block.Root})
+		}
 	}
 	epoch := blockChain.Network.GetEpoch(head.Header.GetSlot())
 	mayBeReorg := isReady && fork.IsBefore(old.Header.Position) && !isCanonical(blockChain, old)

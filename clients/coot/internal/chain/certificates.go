@@ -150,8 +150,8 @@ func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *sta
 	}
 }
 
-// applyCertificates handles the certificate in an imported block, and cached ones that arrived before that block.
-func (e *edit) applyCertificates(block *types.Block, parentCommittee *state.Committee) {
+// applyIncludedCertificate handles the certificate in an imported block.
+func (e *edit) applyIncludedCertificate(block *types.Block, parentCommittee *state.Committee) {
 	if certificate := block.Body.GetCertificate(); certificate != nil {
 		record := extractProof(certificate, parentCommittee)
 		if record != nil {
@@ -161,8 +161,12 @@ func (e *edit) applyCertificates(block *types.Block, parentCommittee *state.Comm
 		e.chain.testDivergence(&certificate.Data)
 		e.testHighest(certificate)
 	}
+}
+
+// applyCachedCertificates handles the certificates that arrived before their block.
+func (e *edit) applyCachedCertificates(root types.Root) {
 	for _, certificate := range e.chain.ListCertificates() {
-		if certificate.Data.BlockRoot == block.Root {
+		if certificate.Data.BlockRoot == root {
 			e.testHighest(certificate)
 		}
 	}

@@ -5,6 +5,7 @@ package chain
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,13 @@ type Update struct {
 	Imported       *types.Block
 	ImportedState  *state.State
 	ImportDuration time.Duration
+	// ImportedAncestors are the blocks that ImportFinalRun has added before Imported. Their states were not computed.
+	ImportedAncestors []*types.Block
+}
+
+// ListImported returns the added blocks, oldest first. Imported must not be nil.
+func (u *Update) ListImported() []*types.Block {
+	return append(slices.Clip(u.ImportedAncestors), u.Imported)
 }
 
 // Options are the dependencies and settings of a Chain.

@@ -21,11 +21,11 @@ func (c *Chain) ImportBlock(block *types.Block) error {
 	evictUpTo(c.States.prepared, block.Header.Position)
 	if !isPrepared {
 		c.States.evictOldestIfFull()
-		applyBody := c.Processor.ApplyBody
 		if c.IsAnchored(block.Root) {
-			applyBody = c.Processor.ApplyFinalBody
+			post, err = c.Processor.ApplyFinalBodies(parent, block)
+		} else {
+			post, err = c.Processor.ApplyBody(parent, block)
 		}
-		post, err = applyBody(parent, block)
 	}
 	duration := c.clock.Elapsed() - start
 
@@ -37,22 +37,80 @@ func (c *Chain) ImportBlock(block *types.Block) error {
 	if err != nil {
 		return c.noteFailure(block, err)
 	}
-	entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindImported)}
-	c.Tree.partRoots.Add(block.Root, block.PartRoots)
-	c.uncommittedCount++
-	c.lastImportLocation = entry.Location
-	c.States.addState(block.Root, post)
+	c.addBlocks(Update{Imported: block, ImportedState: post, ImportDuration: duration}, func(edit *edit) {
+		edit.applyIncludedCertificate(block, parent.Committee)
+	})
+	return nil
+}
+
+// ImportFinalRun adds consecutive blocks that the latest anchor proves final, with one transition and one edit for all (SYNC-JUMP-2).
+// Their certificates are skipped, because the anchor's record supersedes them.
+// It reports whether it has done so. Otherwise nothing has changed, and ImportBlock finds the block that is at fault, if any.
+func (c *Chain) ImportFinalRun(blocks []*types.Block) bool {
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	start, view, last := c.clock.Elapsed(), c.GetView(), blocks[len(blocks)-1]
+	if !c.isFinalRun(view, blocks) || !c.Processor.VerifyHeaders(view.HeadState.Groups, blocks) {
+		return false
+	}
+	c.States.evictOldestIfFull()
+	post, err := c.Processor.ApplyFinalBodies(view.HeadState, blocks...)
+	if err != nil {
+		return false
+	}
+	update := Update{Imported: last, ImportedAncestors: blocks[:len(blocks)-1], ImportedState: post, ImportDuration: c.clock.Elapsed() - start}
+
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.GetView().Head.Root != view.Head.Root {
+		return false
+	}
+	c.addBlocks(update, func(*edit) {})
+	return true
+}
+
+// isFinalRun reports whether blocks are anchored, continue the head, and have the bodies that their headers name.
+// A change of the sets or of the schedule of upgrades needs the checks of ImportBlock.
+func (c *Chain) isFinalRun(view *View, blocks []*types.Block) bool {
+	parentRoot := view.Head.Root
+	for _, block := range blocks {
+		header := &block.Header
+		if header.ParentRoot != parentRoot || !c.IsAnchored(block.Root) || transition.CheckBodyForm(block) != nil ||
+			header.SetsRoot != view.Head.Header.SetsRoot || len(block.Body.Operations) > 0 ||
+			view.HeadState.GetUpgrade().GetVersion(header.GetSlot()) > types.HighestVersion ||
+			c.Network.IsFuture(header.GetSlot(), c.clock.Now()) || c.IsKnown(block.Root) {
+			return false
+		}
+		parentRoot = block.Root
+	}
+	return true
+}
+
+// addBlocks stores the executed blocks of imported and adds them to the tree. applyCertificate runs within that edit. The caller holds writeMutex.
+func (c *Chain) addBlocks(imported Update, applyCertificate func(*edit)) {
+	var entries []*Entry
+	for _, block := range imported.ListImported() {
+		entries = append(entries, &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindImported)})
+		c.Tree.partRoots.Add(block.Root, block.PartRoots)
+	}
+	last := entries[len(entries)-1]
+	c.uncommittedCount += len(entries)
+	c.lastImportLocation = last.Location
+	c.States.addState(last.Root, imported.ImportedState)
 	c.applyEdit(func(edit *edit) {
-		edit.update.Imported, edit.update.ImportedState, edit.update.ImportDuration = block, post, duration
-		c.index.addSide(entry)
-		if entry.outranks(edit.Head) {
-			edit.setHead(entry)
+		imported.Old, imported.New, imported.Fork = edit.update.Old, edit.update.New, edit.update.Fork
+		edit.update = imported
+		for _, entry := range entries {
+			c.index.addSide(entry)
+		}
+		if last.outranks(edit.Head) {
+			edit.setHead(last)
 		}
 		edit.retryWaiting()
-		edit.applyCertificates(block, parent.Committee)
+		applyCertificate(edit)
+		edit.applyCachedCertificates(last.Root)
 	})
-	c.retainSideTip(entry)
-	return nil
+	c.retainSideTip(last)
 }
 
 // WaitForRunningImport returns when the import or confirmation that is running has ended.

@@ -17,13 +17,10 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		}
 		n.pool.NoteImport(block, update.ImportedState)
 		n.noteSegment(update)
-		n.validator.PoolIncludedEvidence(&block.Body)
-		n.exchange.HandleImport(block)
-		n.reportEquivocation(block.GetSignedHeader())
+		for _, imported := range update.ListImported() {
+			n.noteImportedBlock(imported)
+		}
 		n.passImportToGrid(update)
-		n.metrics.ImportedBlocks.Inc()
-		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
-		n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 		n.metrics.ImportSeconds.Observe(update.ImportDuration.Seconds())
 		n.logger.Debug("imported a block", "slot", block.Header.GetSlot(), "root", block.Root, "transfer_count", len(block.Body.Transfers),
 			"duration", update.ImportDuration)
@@ -57,6 +54,16 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	if !n.chain.IsPinEstablished() {
 		n.backfillSignal.Notify()
 	}
+}
+
+// noteImportedBlock does what needs no post-state.
+func (n *core) noteImportedBlock(block *types.Block) {
+	n.validator.PoolIncludedEvidence(&block.Body)
+	n.exchange.HandleImport(block)
+	n.reportEquivocation(block.GetSignedHeader())
+	n.metrics.ImportedBlocks.Inc()
+	n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
+	n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 }
 
 func (n *core) passImportToGrid(update *chain.Update) {

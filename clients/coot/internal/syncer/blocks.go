@@ -12,7 +12,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
@@ -22,7 +21,7 @@ const (
 	// A block is surplus if the tree has maxBlocksPerSlot others at its position (SYNC-FETCH-6).
 	maxBlocksPerSlot = 2
 	maxResumePoints  = 256
-	// maxDeferredBytes of an anchor's blocks may wait for the common check of their headers.
+	// maxDeferredBytes of an anchor's blocks may wait for their common import.
 	maxDeferredBytes = 1 << 20
 )
 
@@ -150,19 +149,27 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 		return wire.ErrStop
 	}
 	f.parents, f.last, f.lastPosition = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Position
+	isDeferrable := f.Chain.IsAnchored(block.Root) && !f.Chain.IsKnown(block.Root)
+	if !isDeferrable {
+		if err := f.importDeferred(); err != nil {
+			return err
+		}
+	}
 	f.deferred, f.deferredBytes = append(f.deferred, block), f.deferredBytes+len(payload)
-	if len(f.deferred) < verify.MaxPreparedHeaders && f.deferredBytes < maxDeferredBytes && f.Chain.IsAnchored(block.Root) && !f.Chain.IsKnown(block.Root) {
+	if f.deferredBytes < maxDeferredBytes && isDeferrable {
 		return nil
 	}
 	return f.importDeferred()
 }
 
-// importDeferred imports the received blocks. Their headers are verified together, since an anchor's blocks need no other signature check (SYNC-JUMP-2).
+// importDeferred imports the received blocks. Several are blocks of an anchor, which can share one transition (SYNC-JUMP-2).
 func (f *chainFetch) importDeferred() error {
 	blocks := f.deferred
 	f.deferred, f.deferredBytes = nil, 0
-	if len(blocks) > 1 {
-		f.Chain.Processor.PrepareHeaders(f.Chain.GetView().HeadState.Groups, blocks)
+	if len(blocks) > 1 && f.Chain.ImportFinalRun(blocks) {
+		f.noteImport(blocks[len(blocks)-1])
+		f.canContinue = true
+		return nil
 	}
 	for _, block := range blocks {
 		isImported, err := f.importBlock(block)

@@ -114,7 +114,7 @@ func TestReplayAfterAnAnchorChecksEveryHeaderSignature(t *testing.T) {
 	}
 	network.ImportBlocks(server, segments...)
 	server.HandleCertificate(new(network.FinalizeBlock(tip)), tip.State.Committee)
-	// Index 3 is in a full batch, and index 40 in one that the end of the response completes.
+	// Indices 3 and 40 are in different batches of signatures.
 	for _, validCount := range []int{3, 40, len(segments)} {
 		peer := &forgingPeer{server: serve.Server{Chain: server, OpenCheckpointSync: func(types.Root) state.Source { return nil }}}
 		if validCount < len(segments) {

@@ -53,17 +53,29 @@ type execution struct {
 
 // ApplyBody runs the transition from STF-SLOT-1 on. With an error, the state is the one at the point of failure.
 func (p *Processor) ApplyBody(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.applyBlock(parent, block, false, p.ComputeStateRoot)
+	return p.applyBlock(parent.Edit(), block, false, p.ComputeStateRoot)
 }
 
-// ApplyFinalBody is ApplyBody without signature checks, for a block that a verified finality proof covers (SYNC-JUMP-2).
-func (p *Processor) ApplyFinalBody(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.applyBlock(parent, block, true, p.ComputeStateRoot)
+// ApplyFinalBodies is ApplyBody without signature checks, for one or more consecutive blocks that a verified finality proof covers (SYNC-JUMP-2).
+// It copies and hashes each changed account once for all of them, and so applies STF-POST-1 and STF-POST-2 only to the last.
+// With an error in an earlier block, the state is nil.
+func (p *Processor) ApplyFinalBodies(parent *state.State, blocks ...*types.Block) (*state.State, error) {
+	draft, last := parent.Edit(), len(blocks)-1
+	for _, block := range blocks[:last] {
+		if err := p.applyTrustedBody(draft, block); err != nil {
+			return nil, err
+		}
+	}
+	return p.applyBlock(draft, blocks[last], true, p.ComputeStateRoot)
+}
+
+func (p *Processor) applyTrustedBody(draft *state.Draft, block *types.Block) error {
+	return p.startExecution(draft, block.Header.ParentRoot, block.Header.Position, true).applyBody(block)
 }
 
 // ReplayBlock is ApplyBody without signature checks, for a block from this node's own store.
 func (p *Processor) ReplayBlock(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.applyBlock(parent, block, true, (*state.State).ComputeRoot)
+	return p.applyBlock(parent.Edit(), block, true, (*state.State).ComputeRoot)
 }
 
 // ReplayChain is ReplayBlock for one or more consecutive blocks, which readBlock provides. It copies and hashes each changed
@@ -74,7 +86,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	for index := range blockCount {
 		block, err := readBlock(index)
 		if err == nil {
-			err = p.startExecution(draft, block.Header.ParentRoot, block.Header.Position, true).applyBody(block)
+			err = p.applyTrustedBody(draft, block)
 		}
 		if err != nil {
 			return nil, err
@@ -88,8 +100,8 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	return post, nil
 }
 
-func (p *Processor) applyBlock(parent *state.State, block *types.Block, isTrusted bool, computeStateRoot func(*state.State) types.Root) (*state.State, error) {
-	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Position, isTrusted)
+func (p *Processor) applyBlock(draft *state.Draft, block *types.Block, isTrusted bool, computeStateRoot func(*state.State) types.Root) (*state.State, error) {
+	current := p.startExecution(draft, block.Header.ParentRoot, block.Header.Position, isTrusted)
 	err := current.applyBody(block)
 	var post *state.State
 	var signatureErr error

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
@@ -55,26 +56,23 @@ func (v *Verifier) verifyTogether(header signedMessage, committee *state.Committ
 	return addCheck(v.getKey(header.key), header.signingRoot, header.signature) && bls.VerifyBatch(checks)
 }
 
-// MaxPreparedHeaders fit in the cache of verified signatures, beside those that arrive during their imports.
-const MaxPreparedHeaders = verifiedCacheLength / 2
-
-// PrepareHeaders verifies the headers of up to MaxPreparedHeaders blocks in batches, under the keys that groups has for their proposers.
-// VerifyHeader then finds those of the valid batches cached, and checks any other by itself.
-func (v *Verifier) PrepareHeaders(groups []types.Group, blocks []*types.Block) {
-	const batchLength = MaxPreparedHeaders / 2
+// VerifyHeaders reports whether every block's header verifies under the key that groups has for its proposer. It caches nothing.
+func (v *Verifier) VerifyHeaders(groups []types.Group, blocks []*types.Block) bool {
+	const batchLength = 32
 	var headers []signedMessage
 	for _, block := range blocks {
-		if proposer := block.Header.Proposer; proposer < uint64(len(groups)) {
-			headers = append(headers, signedMessage{groups[proposer].PublicKey, v.Domains.Block.GetSigningRoot(block.Root), block.Signature})
+		if block.Header.Proposer >= uint64(len(groups)) {
+			return false
 		}
+		headers = append(headers, signedMessage{groups[block.Header.Proposer].PublicKey, v.Domains.Block.GetSigningRoot(block.Root), block.Signature})
 	}
+	var hasInvalid atomic.Bool
 	parallel.RunRanges(len(headers), batchLength, batchLength, func(start, end int) {
-		if v.verifyByKey(headers[start:end]) {
-			for _, header := range headers[start:end] {
-				v.verified.Add(header, struct{}{})
-			}
+		if !v.verifyByKey(headers[start:end]) {
+			hasInvalid.Store(true)
 		}
 	})
+	return !hasInvalid.Load()
 }
 
 // verifyByKey combines consecutive signatures under one key, as those of a slot's segments are.
