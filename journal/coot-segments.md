@@ -81,3 +81,11 @@ In `set-change.yaml` on a mixed network, coot took 47 ms a segment and the other
 ## A failed measurement
 
 Three scenarios at once, at a load average near 100, missed their shares of same-slot finality. In three more the nodes started after genesis and never became ready. The first three and two of the others passed when they were repeated one at a time.
+
+## Three delays after faults
+
+Each has a unit test. None was timed on a network.
+
+- **An orphaned transfer still counted as sent** (SEGMENT-FORWARD-1.3), but only if the including block and the reorg both came between two uses of the pool, which follows the head lazily. Otherwise the transfer had left its queue, and returned from the log as unsent. The view now names the orphaned head, and if the pool never followed it, all queues count as unsent. Doing that at every reorg would be simpler, but would send whole queues twice after each view change.
+- **A connect in a silent partition** waited for the kernel's retransmissions until its timeout of 5 s. A timeout of `2 * I` was rejected, because no route with a longer round trip could ever connect. A further attempt now starts every `2 * I` beside the earlier ones. An open forwarding connection had no timeout for unacknowledged data, so TCP's backoff could outlast the partition by the partition's length; it now has one of half a slot. That timeout is the socket option that links use, and has no test of its own.
+- **A restarted node could get a proposal before it had links or a mesh.** Delaying the ready status would break SERVE-1, and needs a timeout for nodes whose links cannot open. Instead the node pushes its uncertified block to each member's first link as that opens. A block of over 12,288 transfers is never pushed, and still depends on gossip and on the peers' fetches.

@@ -43,7 +43,7 @@ type peerProgress struct {
 	isHaveDue      bool
 }
 
-func (a *assembly) getPeerProgress(peer *Peer) *peerProgress {
+func (a *assembly) ensurePeerProgress(peer *Peer) *peerProgress {
 	if a.progressByPeer[peer] == nil {
 		a.progressByPeer[peer] = &peerProgress{requested: types.NewBits(a.countParts())}
 	}

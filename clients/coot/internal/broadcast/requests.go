@@ -51,7 +51,7 @@ func (e *Exchange) listSources(current *assembly) (sources []source) {
 	now := e.clock.Elapsed()
 	for _, peer := range e.peers {
 		if announced := peer.getAnnounced(current); announced != nil && !current.verified.Contains(announced) {
-			own := current.getPeerProgress(peer)
+			own := current.ensurePeerProgress(peer)
 			sources = append(sources, source{own, peer, announced, own.requested.Count() - own.requested.CountCommon(current.verified), now < e.slowUntil[peer.member]})
 		}
 	}

@@ -21,7 +21,7 @@ func (e *Exchange) announceToPeer(current *assembly, peer *Peer) {
 		announced != nil && announced.Contains(current.verified) {
 		return
 	}
-	if own := current.getPeerProgress(peer); own.announcedCount < current.verified.Count() {
+	if own := current.ensurePeerProgress(peer); own.announcedCount < current.verified.Count() {
 		own.isHaveDue = true
 		peer.PartSetSignal.Notify()
 	}
@@ -37,7 +37,7 @@ func (e *Exchange) HandleRequest(peer *Peer, request *types.PartSet) {
 	if current.granted[peer.key] == nil {
 		current.granted[peer.key] = types.NewBits(current.countParts())
 	}
-	own, granted := current.getPeerProgress(peer), current.granted[peer.key]
+	own, granted := current.ensurePeerProgress(peer), current.granted[peer.key]
 	// A random order gives peers that request the same parts different ones first.
 	for _, index := range e.random.Perm(current.countParts()) {
 		if request.Parts.Has(index) && current.verified.Has(index) && !granted.Has(index) {

@@ -56,7 +56,7 @@ func (c *Chain) findCertifiedBlock(slot uint64) *Entry {
 // PlanBlock chooses the parent and the certificate for a slot's initial block (FC-BUILD-1, FC-BUILD-2).
 func (c *Chain) PlanBlock(slot uint64) (*BuildPlan, error) {
 	parentRoot := c.GetBuildParent(slot)
-	entry, parent := c.Tree.GetTreeEntry(parentRoot), c.GetTreeState(parentRoot)
+	entry, parent := c.Tree.GetTreeEntry(parentRoot), c.ComputeTreeState(parentRoot)
 	if entry == nil || parent == nil || parent.Position.GetSlot() >= slot || parent.GetUpgrade().GetVersion(slot) > types.HighestVersion {
 		return nil, ErrNoProposal
 	}

@@ -194,7 +194,7 @@ func (e *edit) testHighest(certificate *types.Certificate) {
 		return
 	}
 	schedule := c.States.GetSchedule(entry.Root)
-	if schedule == nil && e.getState(entry) != nil {
+	if schedule == nil && e.computeStateOrDiscard(entry) != nil {
 		schedule = c.States.GetSchedule(entry.Root)
 	}
 	if schedule == nil || schedule.Upgrade.GetVersion(data.GetSlot()) < types.Version2 {

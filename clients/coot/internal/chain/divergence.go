@@ -185,7 +185,7 @@ func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, pos
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	pre = c.GetTreeState(failure.Header.ParentRoot)
+	pre = c.ComputeTreeState(failure.Header.ParentRoot)
 	if pre == nil {
 		return nil, nil, nil, fmt.Errorf("parent_root=%s is not in the tree", failure.Header.ParentRoot)
 	}

@@ -134,7 +134,7 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 	}
 	var sourceState *state.State
 	if source != nil {
-		sourceState = e.getState(source)
+		sourceState = e.computeStateOrDiscard(source)
 	}
 	if sourceState != nil {
 		if !c.index.isCanonical(source) {

@@ -139,7 +139,7 @@ func (c *Chain) checkImport(block *types.Block) (*state.State, error) {
 		return nil, err
 	}
 
-	entry, parent := c.Tree.GetTreeEntry(header.ParentRoot), c.GetTreeState(header.ParentRoot)
+	entry, parent := c.Tree.GetTreeEntry(header.ParentRoot), c.ComputeTreeState(header.ParentRoot)
 	if entry == nil || parent == nil {
 		c.TestFailedDescendant(&block.SignedBlock, block.Root)
 		return nil, rejectUnknownParent(block)

@@ -53,7 +53,7 @@ func (e *edit) maintainSnapshots() {
 		isKept[checkpoint.getSnapshotID()] = true
 		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 &&
 			!checkpoint.Header.Position.IsBefore(old.Finalized.Header.Position) {
-			if post := e.getState(checkpoint); post != nil {
+			if post := e.computeStateOrDiscard(checkpoint); post != nil {
 				save(checkpoint, post)
 			}
 		}

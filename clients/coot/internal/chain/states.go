@@ -183,8 +183,8 @@ func (s *States) addState(root types.Root, post *state.State) {
 	s.committees.Add(post.Committee.Root, post.Committee)
 }
 
-// getState is computeState that returns nil after it has discarded a block that fails on replay.
-func (e *edit) getState(entry *Entry) *state.State {
+// computeStateOrDiscard is computeState that returns nil after it has discarded a block that fails on replay.
+func (e *edit) computeStateOrDiscard(entry *Entry) *state.State {
 	post, failed, err := e.chain.States.computeState(e.chain.index, entry)
 	if err != nil {
 		e.discardBlock(failed, err)
@@ -212,7 +212,7 @@ func (e *edit) resolveHeadState() {
 		if e.Head.Root == e.Finalized.Root {
 			e.HeadState = e.FinalizedState
 		} else {
-			e.HeadState = e.getState(e.Head)
+			e.HeadState = e.computeStateOrDiscard(e.Head)
 		}
 	}
 }
@@ -240,14 +240,14 @@ func evictUpTo(cache *lru.Cache[types.Root, *state.State], last types.Position) 
 	}
 }
 
-// GetTreeState returns the post-state of a block of the tree, or nil. It may replay.
-func (c *Chain) GetTreeState(root types.Root) *state.State {
+// ComputeTreeState returns the post-state of a block of the tree, or nil. It may replay.
+func (c *Chain) ComputeTreeState(root types.Root) *state.State {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.getTreeState(root)
+	return c.computeTreeState(root)
 }
 
-func (c *Chain) getTreeState(root types.Root) *state.State {
+func (c *Chain) computeTreeState(root types.Root) *state.State {
 	entry := c.index.getTreeEntry(root, c.GetView().Finalized)
 	if entry == nil {
 		return nil

@@ -8,8 +8,8 @@ type Broadcast struct {
 	changed chan struct{}
 }
 
-// GetSignal returns a channel that the next Notify closes. Call it before testing the awaited condition.
-func (b *Broadcast) GetSignal() <-chan struct{} {
+// SubscribeOnce returns a channel that the next Notify closes. Call it before testing the awaited condition.
+func (b *Broadcast) SubscribeOnce() <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.changed == nil {

@@ -126,18 +126,18 @@ func (l *List[T]) Edit() *Editor[T] {
 	return &Editor[T]{List[T]{l.schema, &top, l.length}, make([][]childReference[T], l.schema.height/2), nil}
 }
 
-// GetMutable returns the element at index, which must be below Len, for modification until Commit.
-func (e *Editor[T]) GetMutable(index uint64) *T { return &e.getMutablePage(index)[index%fanout] }
+// EditElement returns the element at index, which must be below Len, for modification until Commit.
+func (e *Editor[T]) EditElement(index uint64) *T { return &e.editPage(index)[index%fanout] }
 
-func (e *Editor[T]) getMutablePage(index uint64) *[fanout]T {
-	parent, child := e.getMutableNode(index, 4), getChildIndex(index, 4)
+func (e *Editor[T]) editPage(index uint64) *[fanout]T {
+	parent, child := e.editNode(index, 4), getChildIndex(index, 4)
 	if !isZero(&parent.roots[child]) {
 		e.copyChild(parent, child, 2, index)
 	}
 	return parent.pages[child]
 }
 
-func (e *Editor[T]) getMutableNode(index uint64, height int) *node[T] {
+func (e *Editor[T]) editNode(index uint64, height int) *node[T] {
 	current := e.top
 	for currentHeight := e.schema.height; currentHeight > height; currentHeight -= 2 {
 		child := getChildIndex(index, currentHeight)
@@ -170,7 +170,7 @@ func (e *Editor[T]) copyChild(parent *node[T], child, childHeight int, index uin
 // Append adds an element. The caller enforces the list's limit.
 func (e *Editor[T]) Append(element T) {
 	if e.tail == nil || e.length%fanout == 0 {
-		e.tail = e.getMutablePage(e.length)
+		e.tail = e.editPage(e.length)
 	}
 	e.tail[e.length%fanout] = element
 	e.length++
@@ -179,7 +179,7 @@ func (e *Editor[T]) Append(element T) {
 // AppendSubtree adds the elements of a list without hashing them again. They must fit a subtree of the given even height, above 2,
 // and the editor's length must be a multiple of that subtree's.
 func (e *Editor[T]) AppendSubtree(subtree *List[T], height int) {
-	parent, child := e.getMutableNode(e.length, height+2), getChildIndex(e.length, height+2)
+	parent, child := e.editNode(e.length, height+2), getChildIndex(e.length, height+2)
 	parent.nodes[child], parent.roots[child] = subtree.findNode(0, height), subtree.GetSubtreeRoot(0, height)
 	e.length, e.tail = e.length+subtree.length, nil
 }

@@ -40,7 +40,7 @@ func TestEveryVersionKeepsItsElementsAndRoot(t *testing.T) {
 				model = append(model, value)
 			} else {
 				index := random.IntN(len(model))
-				*editor.GetMutable(uint64(index)), model[index] = value, value
+				*editor.EditElement(uint64(index)), model[index] = value, value
 			}
 		}
 		lists, models = append(lists, editor.Commit(hash)), append(models, model)

@@ -16,7 +16,7 @@ func TestShareWithReusesOnlyEqualPages(t *testing.T) {
 		for index := range uint64(length) {
 			editor.Append(index)
 		}
-		*editor.GetMutable(changedIndex) = changedValue
+		*editor.EditElement(changedIndex) = changedValue
 		return editor.Commit(hash)
 	}
 	base, original := buildList(1000), buildList(2000)

@@ -135,7 +135,7 @@ func (n *core) QueueImport(block *types.Block) func() {
 func (n *core) waitUntil(condition func() bool, timeout time.Duration) {
 	deadline := n.clock.Elapsed() + timeout
 	for {
-		changed := n.imports.ended.GetSignal()
+		changed := n.imports.ended.SubscribeOnce()
 		if condition() || !n.clock.Wait(changed, deadline-n.clock.Elapsed()) {
 			return
 		}

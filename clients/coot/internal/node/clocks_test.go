@@ -26,8 +26,8 @@ func TestClocksAreRelayedOnlyInAStallAndExpire(t *testing.T) {
 		for third := range int64(3) {
 			f.core.relayClocks(third, f.clock.Now())
 		}
-		return takeMessages[types.GroupClocks](f.getLog(own.Key), direct.KindGroupClocks),
-			takeMessages[types.GroupClocks](f.getLog(foreign.Key), direct.KindGroupClocks)
+		return takeMessages[types.GroupClocks](f.ensureLog(own.Key), direct.KindGroupClocks),
+			takeMessages[types.GroupClocks](f.ensureLog(foreign.Key), direct.KindGroupClocks)
 	}
 	if toOwn, toForeign := relay(wire.StallSlots); len(toOwn)+len(toForeign) > 0 {
 		t.Fatal("GRID-CLOCK-1: clocks were sent without a stall")

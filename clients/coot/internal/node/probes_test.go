@@ -23,7 +23,7 @@ func TestBuilderPushesToTheLinksThatAnswerAndRepairsOnce(t *testing.T) {
 		signer.requestProposal(newSegmentRequest(tip, 0, 100))
 		tip = f.ExtendSegment(tip, transfers...)
 		for _, link := range f.links {
-			pings := takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing)
+			pings := takeMessages[types.Ping](f.ensureLog(link.Key), direct.KindPing)
 			if len(pings) != min(1, int(link.Member)) {
 				t.Fatalf("SEGMENT-PROBE-1: member=%d has ping_count=%d, expected one on each foreign link", link.Member, len(pings))
 			} else if len(pings) > 0 {

@@ -271,7 +271,7 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 func (n *core) waitForBuildParent(slot uint64) {
 	awaited := n.listAwaitedBlocks(slot)
 	for n.ctx.Err() == nil {
-		changed, offsetSlots := n.imports.ended.GetSignal(), timing.SlotTimer(0)
+		changed, offsetSlots := n.imports.ended.SubscribeOnce(), timing.SlotTimer(0)
 		for root, limitSlots := range n.listAwaitedBlocks(slot) {
 			if awaited[root] > 0 {
 				offsetSlots = max(offsetSlots, limitSlots)
@@ -289,7 +289,7 @@ func (n *core) waitForBuildParent(slot uint64) {
 func (n *core) waitForParentCertificate(slot uint64) {
 	deadline := n.network.GetSlotStart(int64(slot)).Add(n.chain.GetStreamDuration(timing.ParentCertificateOffset))
 	for n.ctx.Err() == nil {
-		changed := n.signers.BuildInputs.GetSignal()
+		changed := n.signers.BuildInputs.SubscribeOnce()
 		parent := n.chain.Tree.GetEntry(n.chain.GetBuildParent(slot))
 		if parent == nil || parent.Header.Position.IsInitial() || parent.Header.GetSlot()+1 != slot || n.chain.FindCertificate(parent) != nil {
 			return

@@ -140,7 +140,7 @@ func (n *core) startRepair(repair *roundtrip.Repair) {
 			n.clock.Wait(n.ctx.Done(), wait)
 		}
 		for {
-			answered := n.prober.Answered.GetSignal()
+			answered := n.prober.Answered.SubscribeOnce()
 			receivers, isComplete := n.prober.TakeReceivers(repair)
 			for _, link := range receivers {
 				n.SendLinkFrame(link.Key, wire.Frame{Kind: direct.KindPushedBlock, Payload: repair.Encoded})

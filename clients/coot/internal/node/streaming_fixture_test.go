@@ -113,7 +113,7 @@ func newStreamingFixture(t *testing.T, blockLimit uint64) *streamingFixture {
 	return f
 }
 
-func (f *streamingFixture) getLog(key types.EdKey) *frameLog {
+func (f *streamingFixture) ensureLog(key types.EdKey) *frameLog {
 	if f.sent[key] == nil {
 		f.sent[key] = new(frameLog)
 	}
@@ -164,14 +164,14 @@ func (f *streamingFixture) ListLinks() []grid.Origin { return f.links }
 func (f *streamingFixture) HasOnlyDialledLinks() bool { return f.hasOnlyDialledLinks }
 
 func (f *streamingFixture) SendLinkFrame(key types.EdKey, frame wire.Frame) {
-	f.getLog(key).Send(frame)
+	f.ensureLog(key).Send(frame)
 }
 
 func (f *streamingFixture) BanLink(origin grid.Origin, _ error) { f.banned = append(f.banned, origin) }
 
 func (f *streamingFixture) DialForwarding(node types.RouteNode) forwarder.Connection {
-	f.getLog(node.PublicKey).isClosed = false
-	return f.getLog(node.PublicKey)
+	f.ensureLog(node.PublicKey).isClosed = false
+	return f.ensureLog(node.PublicKey)
 }
 
 // openLinks opens a link for each element of members.

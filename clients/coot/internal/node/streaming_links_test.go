@@ -20,7 +20,7 @@ import (
 // takePushCounts returns the number of pushed blocks on each link.
 func (f *streamingFixture) takePushCounts() (counts []int) {
 	for _, link := range f.links {
-		counts = append(counts, len(takeMessages[types.SignedBlock](f.getLog(link.Key), direct.KindPushedBlock)))
+		counts = append(counts, len(takeMessages[types.SignedBlock](f.ensureLog(link.Key), direct.KindPushedBlock)))
 	}
 	return counts
 }
@@ -134,11 +134,11 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 		f.clock.Set(f.GetSlotStart(slot + 1).Add(-100 * time.Millisecond))
 		f.core.sendPings()
 		// Member 2 answers at once, so that member 1 completes two thirds of the stake.
-		for _, ping := range takeMessages[types.Ping](f.getLog(f.links[2].Key), direct.KindPing) {
+		for _, ping := range takeMessages[types.Ping](f.ensureLog(f.links[2].Key), direct.KindPing) {
 			f.core.HandleLinkFrame(f.links[2], direct.KindPingAnswer, types.Encode(ping))
 		}
 		for index, link := range f.links[:2] {
-			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
+			for _, ping := range takeMessages[types.Ping](f.ensureLog(link.Key), direct.KindPing) {
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(&types.Ping{Sequence: ping.Sequence + 1}))
 				f.clock.advanceTime(roundTripsMs[len(linkIndices)] * time.Millisecond)
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
@@ -153,21 +153,21 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 		t.Errorf("pinged links=%v, expected %v", linkIndices, expected)
 	}
 	silent, other := f.links[linkIndices[0]], f.links[1-linkIndices[0]]
-	for slot := int64(15); len(f.getLog(other.Key).frames) == 0 && slot < 30; slot++ {
+	for slot := int64(15); len(f.ensureLog(other.Key).frames) == 0 && slot < 30; slot++ {
 		f.clock.Set(f.GetSlotStart(slot + 1).Add(-100 * time.Millisecond))
 		f.core.sendPings()
 	}
-	if pings := takeMessages[types.Ping](f.getLog(silent.Key), direct.KindPing); len(pings) != 2 || f.core.GetRoundTripMs() != 0 {
+	if pings := takeMessages[types.Ping](f.ensureLog(silent.Key), direct.KindPing); len(pings) != 2 || f.core.GetRoundTripMs() != 0 {
 		t.Errorf("unanswered_count=%d round_trip_ms=%d, expected another link after 2 pings, without samples", len(pings), f.core.GetRoundTripMs())
 	}
-	for _, ping := range takeMessages[types.Ping](f.getLog(other.Key), direct.KindPing) {
+	for _, ping := range takeMessages[types.Ping](f.ensureLog(other.Key), direct.KindPing) {
 		f.clock.advanceTime(time.Millisecond)
 		f.core.HandleLinkFrame(other, direct.KindPingAnswer, types.Encode(ping))
 	}
 	for range 50 {
 		f.core.HandleLinkFrame(f.links[0], direct.KindPing, types.Encode(&types.Ping{Sequence: 7}))
 	}
-	if answers := takeMessages[types.Ping](f.getLog(f.links[0].Key), direct.KindPingAnswer); len(answers) != 8+2*16 || answers[0].Sequence != 7 {
+	if answers := takeMessages[types.Ping](f.ensureLog(f.links[0].Key), direct.KindPingAnswer); len(answers) != 8+2*16 || answers[0].Sequence != 7 {
 		t.Errorf("answer_count=%d, expected 40 with the ping's sequence", len(answers))
 	}
 	f.core.HandleLinkClosed(f.links[0])
@@ -185,7 +185,7 @@ func TestLongerRoundTripShowsWithinASlot(t *testing.T) {
 		f.core.sendPings()
 		f.clock.advanceTime(roundTrip)
 		for _, link := range f.links {
-			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
+			for _, ping := range takeMessages[types.Ping](f.ensureLog(link.Key), direct.KindPing) {
 				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
 			}
 		}
@@ -212,7 +212,7 @@ func (f *streamingFixture) addRoutes() map[uint64]*frameLog {
 		if result := f.core.validator.ValidateRoute(f.SignRoute(route)); result.Verdict != gossip.Accept {
 			f.t.Fatal(result.Cause)
 		}
-		logs[slot] = f.getLog(node.PublicKey)
+		logs[slot] = f.ensureLog(node.PublicKey)
 	}
 	return logs
 }
@@ -279,7 +279,7 @@ func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
 		t.Fatalf("the head state draws group=%d, expected another than its proposer", drawn)
 	}
 	f.submitTransfers(signTransfers(f.NewSender(0), 1))
-	f.expectForwarded("substitute", map[uint64]*frameLog{1: f.getLog(node.PublicKey)}, [5]int{1})
+	f.expectForwarded("substitute", map[uint64]*frameLog{1: f.ensureLog(node.PublicKey)}, [5]int{1})
 }
 
 func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {

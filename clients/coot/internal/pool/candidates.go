@@ -147,7 +147,7 @@ func (p *Pool) mergeCandidates(sender uint64, verified []*submission) {
 	if account == nil {
 		return
 	}
-	list := p.candidates.getList(sender, account)
+	list := p.candidates.ensureList(sender, account)
 	start := list.findNonce(verified[0].Signed.Transfer.Nonce)
 	later, merged := slices.Clone(list.items[start:]), senderList{items: slices.Grow(list.items[:start], len(verified))}
 	for _, current := range verified {

@@ -87,7 +87,7 @@ type senderLists struct {
 	now time.Duration
 }
 
-func (s *senderLists) getList(sender uint64, account *state.Account) *senderList {
+func (s *senderLists) ensureList(sender uint64, account *state.Account) *senderList {
 	if s.lists[sender] == nil {
 		s.lists[sender] = &senderList{member: account.Member, key: account.PublicKey, waitingSince: s.now}
 	}

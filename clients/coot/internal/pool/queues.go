@@ -89,7 +89,7 @@ func (q *queueSet) computeMemberShare() int {
 func (q *queueSet) appendItem(account *state.Account, added item) {
 	sender := added.Transfer.GetSender()
 	if q.overflows[sender] == nil && q.fitsInMemory(sender, account.Member) {
-		list := q.getList(sender, account)
+		list := q.ensureList(sender, account)
 		q.setItems(sender, list, append(list.items, added))
 	} else {
 		q.addOverflow(sender, account.Member, 1, getLink(&added.Transfer), getSuccessorLink(&added.Transfer, added.hash))

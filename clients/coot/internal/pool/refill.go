@@ -42,7 +42,7 @@ func (p *Pool) loadIfNext(entry *LogEntry) {
 	if !entry.isVerifiedBy(account) {
 		return
 	}
-	list := queues.getList(transfer.GetSender(), account)
+	list := queues.ensureList(transfer.GetSender(), account)
 	queues.setItems(transfer.GetSender(), list, append(list.items, item{SignedTransfer: entry.Signed, hash: entry.Hash}))
 	rest.first = getSuccessorLink(transfer, entry.Hash)
 	queues.addOverflow(transfer.GetSender(), rest.member, -1, rest.first, rest.tail)

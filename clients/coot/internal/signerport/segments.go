@@ -45,7 +45,7 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 	// dueAt is clock.Never while no transfer is includable.
 	dueAt := clock.Never
 	for {
-		changed := p.BuildInputs.GetSignal()
+		changed := p.BuildInputs.SubscribeOnce()
 		if s.openRequest.Load() != request || !s.isServable(slot) {
 			return nil
 		}

@@ -71,14 +71,14 @@ func (l *AccountList) newEditor() *AccountEditor {
 	return &AccountEditor{AccountList: AccountList{&editor.List, l.owners}, editor: editor}
 }
 
-// GetMutable returns the account at index, which must be below Len. Only its Ledger may be modified.
-func (e *AccountEditor) GetMutable(index uint64) Account {
-	return Account{e.getOwner(index), e.editor.GetMutable(index)}
+// EditAccount returns the account at index, which must be below Len. Only its Ledger may be modified.
+func (e *AccountEditor) EditAccount(index uint64) Account {
+	return Account{e.getOwner(index), e.editor.EditElement(index)}
 }
 
 // SetOwner replaces the owner at index, which must be below Len.
 func (e *AccountEditor) SetOwner(index uint64, owner Owner) {
-	e.editor.GetMutable(index) // Its page must be hashed again.
+	e.editor.EditElement(index) // Its page must be hashed again.
 	e.writeOwner(index, owner)
 }
 

@@ -193,7 +193,7 @@ func setAccounts(editor *AccountEditor, index uint64, chunk []byte) {
 			editor.SetOwner(index, owner)
 		}
 		if existing != nil && *existing.Ledger != ledger {
-			*editor.GetMutable(index).Ledger = ledger
+			*editor.EditAccount(index).Ledger = ledger
 		}
 		index++
 	}
@@ -205,7 +205,7 @@ func setValidators(editor *merkle.Editor[types.Validator], index uint64, chunk [
 		if existing := editor.Get(index); existing == nil {
 			editor.Append(validator)
 		} else if *existing != validator {
-			*editor.GetMutable(index) = validator
+			*editor.EditElement(index) = validator
 		}
 		index++
 	}
@@ -217,7 +217,7 @@ func setWindow(editor *merkle.Editor[types.WindowEntry], index uint64, chunk []b
 	}
 	for encoded := range slices.Chunk(chunk, entryBytes) {
 		if entry := types.WindowEntry(encoded); *editor.Get(index) != entry {
-			*editor.GetMutable(index) = entry
+			*editor.EditElement(index) = entry
 		}
 		index++
 	}

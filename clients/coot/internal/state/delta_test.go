@@ -34,9 +34,9 @@ func TestDeltasReproduceGrowingStates(t *testing.T) {
 			draft.references.AppendZeros(types.WindowEntries)
 		}
 		for range min(50, draft.Accounts.Len()) {
-			draft.Accounts.GetMutable(random.Uint64N(draft.Accounts.Len())).Balance = random.Uint64N(2)
+			draft.Accounts.EditAccount(random.Uint64N(draft.Accounts.Len())).Balance = random.Uint64N(2)
 			draft.Accounts.SetOwner(random.Uint64N(draft.Accounts.Len()), Owner{types.EdKey{31: byte(step)}, 2})
-			draft.references.GetMutable(random.Uint64N(draft.references.Len()))[23] = byte(step)
+			draft.references.EditElement(random.Uint64N(draft.references.Len()))[23] = byte(step)
 		}
 		next := draft.Commit()
 		deltas = append(deltas, next.EncodeDelta(previous))
@@ -54,7 +54,7 @@ func TestDeltasReproduceGrowingStates(t *testing.T) {
 		t.Error("there is a delta to a state with shorter lists, expected none")
 	}
 	draft := previous.Edit()
-	draft.Accounts.GetMutable(5).Balance += 7
+	draft.Accounts.EditAccount(5).Balance += 7
 	if growth := len(draft.Commit().EncodeDelta(previous)) - len(previous.EncodeDelta(previous)); growth != patchHeaderBytes+wordBytes {
 		t.Errorf("one balance takes %d bytes, expected %d", growth, patchHeaderBytes+wordBytes)
 	}

@@ -87,8 +87,8 @@ func (d *Draft) AppendLedger() {
 	d.references.AppendZeros(types.WindowEntries)
 }
 
-// GetMutableLedger returns a member's ledger for modification until Commit. Its lists change only through SetBlockedAccounts.
-func (d *Draft) GetMutableLedger(member uint64) *types.MemberLedger {
+// EditLedger returns a member's ledger for modification until Commit. Its lists change only through SetBlockedAccounts.
+func (d *Draft) EditLedger(member uint64) *types.MemberLedger {
 	if isSameSlice(d.Ledgers, d.base.Ledgers) {
 		d.Ledgers, d.memberCaches = slices.Clone(d.Ledgers), slices.Clone(d.memberCaches)
 	}
@@ -100,7 +100,7 @@ func (d *Draft) GetMutableLedger(member uint64) *types.MemberLedger {
 
 // SetBlockedAccounts replaces both of a member's lists, which it retains.
 func (d *Draft) SetBlockedAccounts(member uint64, lists *types.BlockAccounts) {
-	ledger := d.GetMutableLedger(member)
+	ledger := d.EditLedger(member)
 	ledger.DebitBlocked, ledger.CreditBlocked = lists.DebitBlocked, lists.CreditBlocked
 	d.memberCaches[member].blocked = newBlockedAccounts(ledger)
 }
@@ -126,9 +126,9 @@ var emptyWindowIndex windowIndex
 // AddReference overwrites the oldest entry of a member's window, and notes in its ledger what that has evicted.
 func (d *Draft) AddReference(member uint64, reference types.Reference, writer uint64) {
 	const writerOffset, heightOffset = 16, 20
-	ledger := d.GetMutableLedger(member)
+	ledger := d.EditLedger(member)
 	entryIndex := ledger.ReferenceCount % types.WindowEntries
-	entry := d.references.GetMutable(member*types.WindowEntries + entryIndex)
+	entry := d.references.EditElement(member*types.WindowEntries + entryIndex)
 	evictedWriter := uint64(littleEndian.Uint32(entry[writerOffset:]))
 	if evictedWriter != ledger.EvictedWriter {
 		ledger.OtherHeight = ledger.EvictedHeight

@@ -72,8 +72,8 @@ func (f *fetch) getTimeUntilSlow() time.Duration {
 	return max(0, f.getSlowTimeout()-silence)
 }
 
-// getTimeUntilIdle returns zero if a new fetch may start, because no other is making progress.
-func (s *Syncer) getTimeUntilIdle() (wait time.Duration) {
+// refreshFetches removes the ended fetches and marks the members of slow ones. It returns the time until none is making progress, and a new one may start.
+func (s *Syncer) refreshFetches() (wait time.Duration) {
 	s.fetches = slices.DeleteFunc(s.fetches, func(running *fetch) bool { return running.isDone.Load() })
 	for _, running := range s.fetches {
 		remaining := running.getTimeUntilSlow()
@@ -136,7 +136,7 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handle
 	err := f.Network.SendRequest(ctx, request)
 	f.progressAt.Store(processingLocally)
 	// A timeout that spans this node's own pause is not the peer's.
-	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.getPeriodStart() {
+	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.refreshPeriodStart() {
 		f.hasTimedOut = errors.Is(err, wire.ErrTimeout)
 		f.excludePeer(&f.peer, errors.Is(err, wire.ErrInvalid), fmt.Errorf("request kind=%d: %w", kind, err))
 	} else if err != nil {

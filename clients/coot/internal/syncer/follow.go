@@ -155,7 +155,7 @@ func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
 		case s.reputation.hasMark(peer.Member, markSlow) && slices.ContainsFunc(s.fetches, func(open *fetch) bool { return open.getTimeUntilSlow() > 0 }):
 			// A node that is short of CPU time finds every member slow, and would otherwise fetch from all at once.
 			dueAt = now + delay
-		case s.getTimeUntilIdle() == 0:
+		case s.refreshFetches() == 0:
 			s.startFetch(ctx, peer, func(f *fetch) {
 				f.fetchRecord()
 				f.fetchChains()
@@ -170,7 +170,7 @@ func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
 			s.awaited.Store(new(peer.Status))
 		}
 		s.follow.dueAt[peer.Key] = dueAt
-		wait = min(wait, max(dueAt-now, s.getTimeUntilIdle()))
+		wait = min(wait, max(dueAt-now, s.refreshFetches()))
 	}
 	s.repairHandoffs(ctx, peers)
 	return wait

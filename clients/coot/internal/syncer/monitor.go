@@ -190,7 +190,7 @@ func (m *monitor) evaluatePass(summary passSummary) readiness.Decision {
 	isAfterGenesis := m.getClockSlot() >= 0
 	view.IsBacked, view.ArePeersConfigured, view.HasMarker = m.Host.IsBacked(), m.Network.IsConfigured(), m.HasSyncedMarker()
 	view.IsAssumedSynced, view.IsSettled, view.IsFetching = m.isAssumedSynced(), summary.isSettled, summary.isFetching
-	view.IsInterrupted = m.getPeriodStart() != summary.periodStart
+	view.IsInterrupted = m.refreshPeriodStart() != summary.periodStart
 	decision := readiness.DecideReadiness(view)
 	if decision.IsReady && isAfterGenesis {
 		m.writeSyncedMarker()
@@ -224,8 +224,8 @@ func (m *monitor) returnToSyncing(cause string) {
 	}
 }
 
-// getPeriodStart returns the start of the current or last period of syncing, as of now.
-func (m *monitor) getPeriodStart() time.Duration {
+// refreshPeriodStart returns the start of the current or last period of syncing, as of now.
+func (m *monitor) refreshPeriodStart() time.Duration {
 	_, periodStart := m.RefreshPeriod()
 	return periodStart
 }

@@ -42,7 +42,7 @@ func (s *Syncer) LacksStake() bool { return s.lacksStake.Load() }
 
 func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	s.cancelObsoleteFetches()
-	if periodStart := s.getPeriodStart(); s.passes.periodStart != periodStart {
+	if periodStart := s.refreshPeriodStart(); s.passes.periodStart != periodStart {
 		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}, firstBlockFetches: map[uint64]*fetch{}}
 	}
 	if s.passes.latest == nil || s.passes.latest.isFinished {
@@ -53,11 +53,11 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	}
 	current := s.passes.latest
 	// A checkpoint sync ends the pass, so that new nodes fetch blocks from the peers found meanwhile and not all from a boot node.
-	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
+	for s.refreshFetches() == 0 && current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
 		s.visitPeer(ctx, current, &current.peers[current.visitedCount])
 		current.visitedCount++
 	}
-	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
+	if wait := s.refreshFetches(); wait > 0 || current.visitedCount < len(current.peers) && !current.mergeOutcomes().hasAppliedAnchor {
 		return wait
 	}
 	if s.extendPass(current) {

@@ -87,7 +87,7 @@ func (e *execution) convictOffender(offence *Offence, err error) error {
 	group := &e.Groups[offence.GroupID]
 	group.IsConvicted, group.Stake = true, 0
 	for offset := range group.ValidatorCount {
-		e.Validators.GetMutable(group.FirstValidator + offset).Stake = 0
+		e.Validators.EditElement(group.FirstValidator + offset).Stake = 0
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (e *execution) applyTransfer(transfer *types.Transfer, hash *types.Root) (s
 	if senderIndex >= e.Accounts.Len() {
 		return sender, 0, types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", senderIndex, e.Accounts.Len())
 	}
-	sender = e.Accounts.GetMutable(senderIndex)
+	sender = e.Accounts.EditAccount(senderIndex)
 	if transfer.Nonce != sender.Nonce {
 		return sender, 0, types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d nonce=%d, expected %d", senderIndex, transfer.Nonce, sender.Nonce)
 	}
@@ -106,7 +106,7 @@ func (e *execution) decidePayment(transfer *types.Transfer, sender state.Account
 	if recipientIndex >= e.Accounts.Len() {
 		return types.ResultUnknownRecipient
 	}
-	recipient := e.Accounts.GetMutable(recipientIndex)
+	recipient := e.Accounts.EditAccount(recipientIndex)
 	switch {
 	case !e.IsActiveMember(sender.Member) || !e.IsActiveMember(recipient.Member):
 		return types.ResultInactiveMember

@@ -150,7 +150,7 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	if operation.IsConsortiumKind() {
 		e.GovernanceNonce += increment
 	} else {
-		e.getMutableMember(operation.Member).Nonce += increment
+		e.editMember(operation.Member).Nonce += increment
 	}
 	return nil
 }
@@ -190,7 +190,7 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	return nil
 }
 
-func (e *execution) getMutableMember(member uint64) *types.Member {
+func (e *execution) editMember(member uint64) *types.Member {
 	e.Members = slices.Clone(e.Members)
 	return &e.Members[member]
 }
@@ -199,7 +199,7 @@ func (e *execution) getAccount(rule string, index uint64) (*state.Account, error
 	if index >= e.Accounts.Len() {
 		return nil, types.Reject(rule, types.CodeUnknownAccount, "account=%d, expected below %d", index, e.Accounts.Len())
 	}
-	return new(e.Accounts.GetMutable(index)), nil
+	return new(e.Accounts.EditAccount(index)), nil
 }
 
 func (e *execution) checkActiveMember(rule string, member uint64) error {
@@ -268,7 +268,7 @@ func (e *execution) removeMember(_ uint64, payload *types.RemoveMember) error {
 			return types.Reject("GOV-REMOVE-2", types.CodeMemberHasStake, "member=%d has group=%d in a set", payload.Member, entry.GroupID)
 		}
 	}
-	e.getMutableMember(payload.Member).IsActive = false
+	e.editMember(payload.Member).IsActive = false
 	return nil
 }
 
@@ -279,7 +279,7 @@ func (e *execution) rotateMemberKey(_ uint64, payload *types.KeyRotation) error 
 	if err := e.checkNewMemberKey("GOV-MEMBERKEY-2", payload.PublicKey); err != nil {
 		return err
 	}
-	e.getMutableMember(payload.Index).PublicKey = payload.PublicKey
+	e.editMember(payload.Index).PublicKey = payload.PublicKey
 	return nil
 }
 

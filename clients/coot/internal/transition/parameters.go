@@ -76,7 +76,7 @@ func (e *execution) suspendMember(_ uint64, payload *types.SuspendMember) error 
 	if payload.Suspension > maxSuspension {
 		return types.Reject("GOV-SUSPEND-2", types.CodeInvalidLimit, "suspension=%d, expected at most %d", payload.Suspension, maxSuspension)
 	}
-	e.GetMutableLedger(payload.Member).Suspension = payload.Suspension
+	e.EditLedger(payload.Member).Suspension = payload.Suspension
 	return nil
 }
 

@@ -17,13 +17,13 @@ func GetSigners(committee *state.Committee, commit, plain types.Bits) types.Bits
 
 // VerifyAggregate verifies the sum of some groups' signatures of a vote (SET-4). signers must be well formed.
 func (v *Verifier) VerifyAggregate(committee *state.Committee, vote *types.Vote, signers types.Bits, signature *bls.Signature) bool {
-	key := v.getCommitteeKeys(committee).sumKeys(signers)
-	return key != nil && bls.VerifyAggregate(key, func() *bls.Message { return v.getMessage(v.GetVoteSigningRoot(vote)) }, signature)
+	key := v.loadCommitteeKeys(committee).sumKeys(signers)
+	return key != nil && bls.VerifyAggregate(key, func() *bls.Message { return v.loadMessage(v.GetVoteSigningRoot(vote)) }, signature)
 }
 
 // PrepareVote hashes a commit vote to the curve before the votes arrive, which takes that time off the round's critical path.
 func (v *Verifier) PrepareVote(data types.VoteData) {
-	v.getMessage(v.GetVoteSigningRoot(&types.Vote{Data: data, Commit: true}))
+	v.loadMessage(v.GetVoteSigningRoot(&types.Vote{Data: data, Commit: true}))
 }
 
 // NoteCertificate remembers a certificate of which both aggregates have passed VerifyAggregate, because a block often has the same one.

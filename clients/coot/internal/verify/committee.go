@@ -20,14 +20,14 @@ type memberKeys struct {
 }
 
 // LoadKeys decompresses a committee's keys ahead of their first use.
-func (v *Verifier) LoadKeys(committee *state.Committee) { v.getCommitteeKeys(committee) }
+func (v *Verifier) LoadKeys(committee *state.Committee) { v.loadCommitteeKeys(committee) }
 
-func (v *Verifier) getCommitteeKeys(committee *state.Committee) *committeeKeys {
+func (v *Verifier) loadCommitteeKeys(committee *state.Committee) *committeeKeys {
 	if cached, isCached := v.committees.Get(committee.Root); isCached {
 		return cached
 	}
 	loaded := &committeeKeys{keys: make([]*bls.PublicKey, len(committee.Entries))}
-	parallel.Run(len(loaded.keys), func(index int) { loaded.keys[index] = v.getKey(committee.Entries[index].PublicKey) })
+	parallel.Run(len(loaded.keys), func(index int) { loaded.keys[index] = v.loadKey(committee.Entries[index].PublicKey) })
 	for index, entry := range committee.Entries {
 		indices := committee.ListMemberEntries(entry.Member)
 		if indices[0] != index {

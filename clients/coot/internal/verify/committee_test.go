@@ -13,7 +13,7 @@ import (
 func makeAggregate(verifier *Verifier, vote *types.Vote, groupCount, signerCount int) (*state.Committee, types.Bits, *bls.Signature) {
 	memberGroupCount := min(15, (groupCount+1)/2)
 	var entries []types.SetEntry
-	signers, signature, message := types.NewBits(groupCount), new(bls.Signature), verifier.getMessage(verifier.GetVoteSigningRoot(vote))
+	signers, signature, message := types.NewBits(groupCount), new(bls.Signature), verifier.loadMessage(verifier.GetVoteSigningRoot(vote))
 	for index := range groupCount {
 		secret := bls.NewSecretKey([]byte{1, byte(index >> 8), byte(index)})
 		entries = append(entries, types.SetEntry{GroupID: uint64(index), Member: uint64(index / memberGroupCount),

@@ -41,7 +41,7 @@ func (v *Verifier) verifyTogether(header signedMessage, committee *state.Committ
 		if key == nil || err != nil {
 			return false
 		}
-		checks = append(checks, bls.Check{Key: key, Message: v.getMessage(signingRoot), Signature: &signature})
+		checks = append(checks, bls.Check{Key: key, Message: v.loadMessage(signingRoot), Signature: &signature})
 		return true
 	}
 	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
@@ -49,11 +49,11 @@ func (v *Verifier) verifyTogether(header signedMessage, committee *state.Committ
 		if aggregate.Bits.Count() == 0 && aggregate.Signature == new(bls.Signature).Bytes() {
 			continue
 		}
-		if !addCheck(v.getCommitteeKeys(committee).sumKeys(aggregate.Bits), v.GetVoteSigningRoot(vote), aggregate.Signature) {
+		if !addCheck(v.loadCommitteeKeys(committee).sumKeys(aggregate.Bits), v.GetVoteSigningRoot(vote), aggregate.Signature) {
 			return false
 		}
 	}
-	return addCheck(v.getKey(header.key), header.signingRoot, header.signature) && bls.VerifyBatch(checks)
+	return addCheck(v.loadKey(header.key), header.signingRoot, header.signature) && bls.VerifyBatch(checks)
 }
 
 // VerifyHeaders reports whether every block's header verifies under the key that groups has for its proposer. It caches nothing.
@@ -81,7 +81,7 @@ func (v *Verifier) verifyByKey(batch []signedMessage) bool {
 	var messages [][]byte
 	var signatures []bls.Signature
 	for index := range batch {
-		key := v.getKey(batch[index].key)
+		key := v.loadKey(batch[index].key)
 		signature, err := bls.ParseSignature(batch[index].signature)
 		if key == nil || err != nil {
 			return false

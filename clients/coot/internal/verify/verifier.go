@@ -68,7 +68,7 @@ func (v *Verifier) GetUsage() []limits.Usage {
 	}
 }
 
-func (v *Verifier) getKey(encoded types.BLSKey) *bls.PublicKey {
+func (v *Verifier) loadKey(encoded types.BLSKey) *bls.PublicKey {
 	key, isCached := v.keys.Get(encoded)
 	if !isCached {
 		if parsed, err := bls.ParsePublicKey(encoded); err == nil {
@@ -79,7 +79,7 @@ func (v *Verifier) getKey(encoded types.BLSKey) *bls.PublicKey {
 	return key
 }
 
-func (v *Verifier) getMessage(signingRoot types.Root) *bls.Message {
+func (v *Verifier) loadMessage(signingRoot types.Root) *bls.Message {
 	v.messageMutex.Lock()
 	defer v.messageMutex.Unlock()
 	message, isCached := v.messages.Get(signingRoot)
@@ -104,7 +104,7 @@ func (v *Verifier) VerifyGroupSignature(key types.BLSKey, signingRoot types.Root
 func (v *Verifier) VerifyUnderKeys(keys []types.BLSKey, signingRoot types.Root, encoded types.BLSSignature) bool {
 	var sum bls.KeySum
 	for _, encodedKey := range keys {
-		key := v.getKey(encodedKey)
+		key := v.loadKey(encodedKey)
 		if key == nil {
 			return false
 		}
@@ -112,7 +112,7 @@ func (v *Verifier) VerifyUnderKeys(keys []types.BLSKey, signingRoot types.Root, 
 	}
 	key := sum.GetKey()
 	signature, err := bls.ParseSignature(encoded)
-	return err == nil && bls.Verify(&key, v.getMessage(signingRoot), &signature)
+	return err == nil && bls.Verify(&key, v.loadMessage(signingRoot), &signature)
 }
 
 // GetHeaderSigningRoot returns the message that a proposer signs, which is bound to this chain (SIGN-1).

@@ -104,8 +104,8 @@ func (i *Identity) RotateCredential(refused types.SignedCredential) {
 	}
 }
 
-// getRefusals first forgets all refusals if the own member's key has changed. The caller holds the mutex.
-func (i *Identity) getRefusals(peer types.EdKey) []types.SignedCredential {
+// refreshRefusals first forgets all refusals if the own member's key has changed. The caller holds the mutex.
+func (i *Identity) refreshRefusals(peer types.EdKey) []types.SignedCredential {
 	members, member := i.Chain.GetView().HeadState.Members, i.credentials[i.presented].Credential.Member
 	if member < uint64(len(members)) && members[member].PublicKey != i.memberKey {
 		i.memberKey = members[member].PublicKey
@@ -119,7 +119,7 @@ func (i *Identity) getRefusals(peer types.EdKey) []types.SignedCredential {
 func (i *Identity) NoteRefusal(peer types.EdKey, refused types.SignedCredential) (hasUntried bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	refusals := append(slices.DeleteFunc(i.getRefusals(peer), func(earlier types.SignedCredential) bool {
+	refusals := append(slices.DeleteFunc(i.refreshRefusals(peer), func(earlier types.SignedCredential) bool {
 		return earlier == refused || !slices.Contains(i.credentials, earlier)
 	}), refused)
 	i.refusals.Add(peer, refusals)
@@ -131,7 +131,7 @@ func (i *Identity) NoteRefusal(peer types.EdKey, refused types.SignedCredential)
 func (i *Identity) GetCredentialFor(peer types.EdKey) types.SignedCredential {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if refusals := i.getRefusals(peer); len(refusals) > 0 {
+	if refusals := i.refreshRefusals(peer); len(refusals) > 0 {
 		if index := slices.Index(i.credentials, refusals[len(refusals)-1]); index >= 0 {
 			return i.credentials[(index+1)%len(i.credentials)]
 		}
