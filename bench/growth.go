@@ -23,7 +23,8 @@ type growthResult struct {
 }
 
 func (r growthResult) String() string {
-	return fmt.Sprintf("%d accounts, %d validators: %s; join %.1f s, %.1f s CPU, %.0f MiB anonymous; over 100 Mbit/s and 80 ms %.1f s for %.1f MB; five nodes' disk %d MiB",
+	return fmt.Sprintf(
+		"%d accounts, %d validators: %s; join %.1f s, %.1f s CPU, %.0f MiB anonymous; over 100 Mbit/s and 80 ms %.1f s for %.1f MB; five nodes' disk %d MiB",
 		r.AccountCount, r.ValidatorCount, r.Load.describeCost(), r.Join.Seconds, r.Join.CPUSeconds, r.Join.AnonymousMiB,
 		r.SlowJoin.Seconds, float64(r.SlowJoin.DownloadedBytes)/1e6, r.PeakDiskMiB)
 }

@@ -47,14 +47,16 @@ type loadResult struct {
 }
 
 func (r loadResult) String() string {
-	text := fmt.Sprintf("offered %.0f/s, goodput %.0f/s, sustained=%t, backlog growth %+.1f%%; node %.0f ms CPU a slot (%.1f per 2,000 transfers, busiest core %.0f%%), "+
-		"%.0f MiB anonymous, %.0f RSS; %d refused requests, at most %d unacknowledged; generator %.1f cores",
+	text := fmt.Sprintf(
+		"offered %.0f/s, goodput %.0f/s, sustained=%t, backlog growth %+.1f%%; node %.0f ms CPU a slot (%.1f per 2,000 transfers, busiest core %.0f%%), "+
+			"%.0f MiB anonymous, %.0f RSS; %d refused requests, at most %d unacknowledged; generator %.1f cores",
 		r.OfferedPerSecond, r.GoodputPerSecond, r.IsSustained, 100*r.BacklogGrowth, r.NodeCPUMsPerSlot, r.CPUMsPer2000, 100*r.BusiestCoreShare,
 		r.PeakAnonymousMiB, r.PeakRSSMiB, r.RefusedRequestCount, r.MaxUnacknowledged, r.GeneratorCores)
 	if r.Report == nil {
 		return text
 	}
-	return text + fmt.Sprintf(", at most %.1f s late; signer %.0f ms a slot; p99 inclusion %.1f s, finality %.1f s; %d failovers; head on all nodes after %.1f s (median), %d slots missed",
+	return text + fmt.Sprintf(
+		", at most %.1f s late; signer %.0f ms a slot; p99 inclusion %.1f s, finality %.1f s; %d failovers; head on all nodes after %.1f s (median), %d slots missed",
 		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99,
 		r.Report.FailoverCount, r.getMedianDelay(), r.getMissedSlotCount())
 }

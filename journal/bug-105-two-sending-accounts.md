@@ -28,7 +28,7 @@ The ledger decides each member's reference once, and the outbox signs with a wri
 
 A payment that is released before its slot's block is final is acknowledged only after that. It still makes the next block. Two gateways ran side by side on one node, with 6 s slots and 20 payments a second each, on a busy machine. In three runs of 12 s the slowest acknowledgement took 0.11, 2.7 and 0.04 s before, and 0.29, 6.1 and 0.07 s after. The median times to finality differed by at most 0.04 s. By the design, a slot without a block costs its payments one more slot, finality that lags by up to 7 slots adds that lag, and the first 8 slots of a stall acknowledge nothing. The load generator turned the check off, so its figures up to 0.3.0 leave this cost out. A transfer that the outbox did not queue costs one index lookup.
 
-The check exposed a slow failover, as an occasional failure of `TestUselessNodeIsLeftWithinTwoSeconds`. A reader that had waited for another's download of a block repeated it at the same silent node, which cost a second timeout, and submissions now wait for that reader. It now shares the error (`TestFailedBlockDownloadIsNotRepeatedAtTheSameNode`).
+The check exposed a slow failover, as an occasional failure of `TestUnusableNodeIsLeftWithinTwoSeconds`. A reader that had waited for another's download of a block repeated it at the same silent node, which cost a second timeout, and submissions now wait for that reader. It now shares the error (`TestFailedBlockDownloadIsNotRepeatedAtTheSameNode`).
 
 ## An attempt at the simultaneous case without the ledger
 

@@ -102,7 +102,7 @@ func (p *Pool) getSelection() (current *poolNode, isSelected bool, changed <-cha
 }
 
 // ReportFailure makes the next calls prefer other nodes to that of client. Call
-// does so for a request that fails; use this for a node whose answers are useless.
+// does so for a request that fails; use this for a node whose answers are unusable.
 func (p *Pool) ReportFailure(client *Client, cause error) {
 	index := slices.IndexFunc(p.nodes, func(node *poolNode) bool { return node.client == client })
 	if index >= 0 {

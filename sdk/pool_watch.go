@@ -215,7 +215,7 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 		if time.Since(returnProbedAt) >= returnInterval && !isPostponed && p.GetBackoffFactor() == 1 {
 			if p.returnToPreferred(ctx, *own) {
 				returnedAt = time.Now()
-				returnInterval = min(2*returnInterval, maxReturnSlots*slotDuration) // A node may answer the probe and still be useless.
+				returnInterval = min(2*returnInterval, maxReturnSlots*slotDuration) // A node may answer the probe and still fail other requests.
 			}
 			returnProbedAt = time.Now()
 		}
@@ -260,7 +260,7 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 	}
 }
 
-// isBehind believes the other node's head, which has no proof, only if the own node admits to an old one.
+// isBehind trusts the other node's head, which has no proof, only if the own node reports an old one.
 func isBehind(own, other probe) bool {
 	isFinalityBehind := other.status.FinalizedPosition.IsAfter(own.status.FinalizedPosition)
 	return !own.isReady() || isFinalityBehind || !own.isHealthy() && other.status.HeadSlot > own.status.HeadSlot+1

@@ -107,7 +107,8 @@ func newProcessCredentialCommand(role uint8) *cobra.Command {
 			return err
 		}
 		if !*isNeverRevoked && issuer.MayBeRevoked(path, subject, issuer.core) {
-			return fmt.Errorf("member %d has revoked a token or a credential of version 0.2.0 or earlier, which may have been for public_key=%s; give that key's existing credential file as --output, or add --never-revoked if the key is new", issuer.Member, subject)
+			return fmt.Errorf("member %d has revoked a token or a credential of version 0.2.0 or earlier, which may have been for public_key=%s; "+
+				"give that key's existing credential file as --output, or add --never-revoked if the key is new", issuer.Member, subject)
 		}
 		return issuer.Install(path, role, subject)
 	})
@@ -150,7 +151,8 @@ With the member's next key, --member INDEX and --prepare-rotation, it prepares a
 		}
 		writtenPaths, err := issuer.Renew(paths, issuer.core)
 		if err != nil && ignoresRegistryKey {
-			return fmt.Errorf("%w; remove a file that only a retired key signed, or add --prepare-rotation if --member-key is the next key and the key in the genesis or the bundle is still current", err)
+			return fmt.Errorf("%w; remove a file that only a retired key signed, "+
+				"or add --prepare-rotation if --member-key is the next key and the key in the genesis or the bundle is still current", err)
 		}
 		if err != nil {
 			return err

@@ -68,12 +68,14 @@ func (f serialFlags) selectSerial(input draftInput) (uint64, error) {
 	}
 	if credentialrules.IsKeySerial(serial, input.member, genesisRoot) {
 		if !f.shouldRevokeKey {
-			return 0, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
+			return 0, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; "+
+				"add --revoke-key if the key is compromised or retired", serial)
 		}
 		return serial, nil
 	}
 	if !f.shouldSkipChecksum && !credentialrules.HasValidChecksum(serial, input.member, genesisRoot) {
-		return 0, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
+		return 0, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; "+
+			"give the credential's file, or add --skip-checksum", serial, input.member)
 	}
 	return serial, f.checkTokenSerial(input, serial)
 }
@@ -82,14 +84,17 @@ func (f serialFlags) selectSerial(input draftInput) (uint64, error) {
 func (f serialFlags) checkTokenSerial(input draftInput, serial uint64) error {
 	verifier := input.pool.GetVerifier()
 	if verifier.GetGenesisVersion() < types.Version3 && !f.isToken {
-		return fmt.Errorf("serial=%d may be that of a node's or signer's credential from version 0.2.0 or earlier, and revoking it would leave that key's renewals valid; "+
-			"give the key's credential file, or add --token if the serial is a token's", serial)
+		return fmt.Errorf(
+			"serial=%d may be that of a node's or signer's credential from version 0.2.0 or earlier, and revoking it would leave that key's renewals valid; "+
+				"give the key's credential file, or add --token if the serial is a token's", serial)
 	}
 	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey ||
 		f.shouldRevokeSuccessor {
 		return nil
 	}
-	return fmt.Errorf("the key of member %d is not in the genesis. If serial=%d is of a token from before a key rotation, that token is invalid already, and its successor has the same serial; to revoke the token that works now, give its file or add --revoke-successor", input.member, serial)
+	return fmt.Errorf("the key of member %d is not in the genesis. "+
+		"If serial=%d is of a token from before a key rotation, that token is invalid already, and its successor has the same serial; "+
+		"to revoke the token that works now, give its file or add --revoke-successor", input.member, serial)
 }
 
 func checkUnrevoked(input draftInput, serial uint64) error {

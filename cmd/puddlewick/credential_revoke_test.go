@@ -82,7 +82,8 @@ func (f *operatorFixture) submitOrphanedRotation() error {
 	f.includeSubmittedOperations(func() {})
 	rotateKey := func(seed byte, fileName string) {
 		publicKey := keys.GetPublicKey(ed25519.NewKeyFromSeed(append(make([]byte, 31), seed)))
-		f.requireNoError(f.tryCommand(fmt.Sprintf("governance create rotate-account-key 1 --public-key %s --member-key DIR/genesis.key --submit --wait included --output DIR/%s", publicKey, fileName)))
+		f.requireNoError(f.tryCommand(fmt.Sprintf(
+			"governance create rotate-account-key 1 --public-key %s --member-key DIR/genesis.key --submit --wait included --output DIR/%s", publicKey, fileName)))
 	}
 	f.network.ApplyOperation(1, types.RevokeCredential{Serial: 7})
 	rotateKey(1, "orphaned.json")

@@ -134,7 +134,8 @@ func (f *memberKeyFlags) approveOperation(c *connection, core *types.StateCore, 
 		}
 		if keys.GetPublicKey(f.key) == rotation.PublicKey {
 			if !f.hasIndex() || f.index != rotation.Member {
-				return fmt.Errorf("the operation replaces the key of member %d (%q), expected the same index as --member; if this key is another member's, draft the operation again", rotation.Member, governance.GetMemberName(core, rotation.Member))
+				return fmt.Errorf("the operation replaces the key of member %d (%q), expected the same index as --member; "+
+					"if this key is another member's, draft the operation again", rotation.Member, governance.GetMemberName(core, rotation.Member))
 			}
 			return file.Approve(rotation.Member, f.key)
 		}

@@ -135,7 +135,9 @@ func getNextVersion(input draftInput) uint64 {
 // checkPlainNonce guards against a reorg before version 3, where a nonce does not name the operation that precedes it.
 func (f *draftFlags) checkPlainNonce(command *cobra.Command, pool *sdk.Pool, input draftInput, file *governance.File) error {
 	if file.IsRotationAfterUnfinalizedNonce(&input.finalized.Core) {
-		printWarning(command, "the operation with nonce=%d is not finalized. If a reorg undoes this rotation, keep its key and repeat it with the same --public-key: it can still apply, and override a rotation to another key, until slot %d.",
+		printWarning(command, "the operation with nonce=%d is not finalized. "+
+			"If a reorg undoes this rotation, keep its key and repeat it with the same --public-key: "+
+			"it can still apply, and override a rotation to another key, until slot %d.",
 			file.Operation.Nonce-1, file.Operation.ExpirySlot)
 	}
 	if command.Flags().Changed("nonce") || input.predecessor != nil {

@@ -81,7 +81,8 @@ func getBlockedAccounts(input draftInput) (types.BlockAccounts, error) {
 		return types.BlockAccounts{}, errors.New("the chain has no version 3 block, expected one to block accounts")
 	}
 	if input.predecessor != nil {
-		return types.BlockAccounts{}, errors.New("block-accounts changes the lists of the current state, so it cannot be drafted with --after; submit that operation first")
+		return types.BlockAccounts{}, errors.New(
+			"block-accounts changes the lists of the current state, so it cannot be drafted with --after; submit that operation first")
 	}
 	ledger := input.head.Core.Ledgers[input.member]
 	return types.BlockAccounts{DebitBlocked: ledger.DebitBlocked, CreditBlocked: ledger.CreditBlocked}, nil

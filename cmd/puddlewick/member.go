@@ -180,7 +180,8 @@ contribution is signed again.
 		clients := directory.Contribution.ListClients()
 		hasSigner := slices.ContainsFunc(configuration.Nodes, func(node member.ConfiguredNode) bool { return node.GroupID != nil })
 		if hasSigner && len(clients) < genesis.ExpectedClientCount {
-			printWarning(command, "this member runs only %s, so a bug in one client can stop or mislead its signers. `member add-node --validators 0` adds nodes without a set change.", strings.Join(clients, " and "))
+			printWarning(command, "this member runs only %s, so a bug in one client can stop or mislead its signers. "+
+				"`member add-node --validators 0` adds nodes without a set change.", strings.Join(clients, " and "))
 		}
 		if *isJSON {
 			return flags.printAnswerJSON(command.OutOrStdout(), configuration)

@@ -53,7 +53,8 @@ func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (me
 	publicKey := keys.GetPublicKey(f.key)
 	member, isFound := governance.FindMember(core, publicKey)
 	if !isFound {
-		return 0, nil, fmt.Errorf("at slot %d no active member has the key in %s, %s; for a later member or key, add --member INDEX, which `governance status` shows", core.Position.GetSlot(), f.keyPath, publicKey)
+		return 0, nil, fmt.Errorf("at slot %d no active member has the key in %s, %s; "+
+			"for a later member or key, add --member INDEX, which `governance status` shows", core.Position.GetSlot(), f.keyPath, publicKey)
 	}
 	return member, f.key, nil
 }

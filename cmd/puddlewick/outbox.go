@@ -22,8 +22,9 @@ func newOutboxBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup --outbox FILE --output FILE",
 		Short: "Copy an outbox and verify its checksums, also while it is in use",
-		Long:  "Copy an outbox and verify its checksums, also while it is in use.\nTo restore it, stop the programs that use the outbox and put the copy in its place.",
-		Args:  cobra.NoArgs,
+		Long: "Copy an outbox and verify its checksums, also while it is in use.\n" +
+			"To restore it, stop the programs that use the outbox and put the copy in its place.",
+		Args: cobra.NoArgs,
 	}
 	flags := addNetworkFlags(command)
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`")

@@ -145,7 +145,8 @@ func (c *connection) verifyReceipt(ctx context.Context, nodes *sdk.Pool, path st
 		return item, fmt.Errorf("invalid receipt %s: %w", path, err)
 	case err != nil:
 		return item, exitError{exitUnconfirmed,
-			fmt.Errorf("unconfirmed receipt %s: %w\nto confirm it, repeat the command with --node and the URL of any node that keeps the history since its block", path, err)}
+			fmt.Errorf("unconfirmed receipt %s: %w\nto confirm it, repeat the command with --node and the URL of any node that keeps the history since its block",
+				path, err)}
 	}
 	return item, nil
 }

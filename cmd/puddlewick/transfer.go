@@ -116,7 +116,8 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 		results, err = box.Deliver(ctx, batch, stage, nil)
 	}
 	if err != nil {
-		return outbox.Result{}, fmt.Errorf("%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+		return outbox.Result{}, fmt.Errorf(
+			"%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
 	}
 	return results[0], nil
 }

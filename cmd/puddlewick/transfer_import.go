@@ -230,7 +230,8 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	err = f.commitResults(output, c, batch, results)
 	err = errors.Join(f.printSummary(command, summary), deliveryError, err)
 	if count := summary.Statuses[outbox.StatusUnverified]; err == nil && count > 0 {
-		return exitError{exitUnverified, fmt.Errorf("%d of %d payments are unverified: %s\ndo not pay them again; import the file with the outbox that sent them, or find each UETR in your records",
+		return exitError{exitUnverified, fmt.Errorf(
+			"%d of %d payments are unverified: %s\ndo not pay them again; import the file with the outbox that sent them, or find each UETR in your records",
 			count, len(batch.Payments), paymentfile.UnverifiedExplanation)}
 	}
 	if count := summary.Statuses[sdk.StatusRejected] + summary.Statuses[sdk.StatusExpired]; err == nil && count > 0 {

@@ -21,7 +21,8 @@ func TestImportRefusesOldDateOnlyForNewPayments(t *testing.T) {
 	f.runCommand(line, "0 new", "settled   1")
 }
 
-const pacsTemplate = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr><MsgId>M1</MsgId><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+const pacsTemplate = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr><MsgId>M1</MsgId><NbOfTxs>1</NbOfTxs>` +
+	`<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 		<CdtTrfTxInf><PmtId><UETR>11111111-1111-4111-8111-11111111111%d</UETR></PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>
 		<DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>BBBBDEFF</BICFI></FinInstnId></CdtrAgt>
 		<Cdtr><Nm>%s</Nm></Cdtr></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`

@@ -111,7 +111,8 @@ func (i Issuer) checkTokenRenewal(path string) error {
 	if err != nil || i.HasSigned(successors[0]) || successors[0].Credential.Serial != tokens[0].Credential.Serial {
 		return err
 	}
-	return fmt.Errorf("%s shares serial=%d with its successor for a key rotation, and a renewal would change it; complete the rotation, or delete %s and its copies, renew, and prepare the rotation again",
+	return fmt.Errorf("%s shares serial=%d with its successor for a key rotation, and a renewal would change it; "+
+		"complete the rotation, or delete %s and its copies, renew, and prepare the rotation again",
 		path, tokens[0].Credential.Serial, path+nextTokenSuffix)
 }
 

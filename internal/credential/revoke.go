@@ -56,8 +56,9 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 	}
 	for _, successor := range successors {
 		if serial := successor.Credential.Serial; serial != holder.Serial && !credentialrules.IsSerialRevoked(member, serial, core) {
-			return 0, fmt.Errorf("%s has serial=%d, and its unverified successor serial=%d, expected one; revoke each by its serial, with --token and --revoke-successor, "+
-				"but the second only if the member directory's copy of %s has it too", path, holder.Serial, serial, path+nextTokenSuffix)
+			return 0, fmt.Errorf(
+				"%s has serial=%d, and its unverified successor serial=%d, expected one; revoke each by its serial, with --token and --revoke-successor, "+
+					"but the second only if the member directory's copy of %s has it too", path, holder.Serial, serial, path+nextTokenSuffix)
 		}
 	}
 	return holder.Serial, nil

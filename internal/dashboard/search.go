@@ -122,7 +122,8 @@ func (s searcher) queryNodes(title, notFoundNotice string, fetchCard func(contex
 	case s.ctx.Err() != nil:
 		return card{Title: title, Notice: "The nodes have not answered yet. The page keeps asking.", canChange: true}
 	case errors.Is(failures, sdk.ErrHistoryUnavailable):
-		return card{Title: title, Notice: "The nodes do not have that part of the history, so they cannot say what happened in it. Ask a node that keeps all history.", canChange: true}
+		return card{Title: title, Notice: "The nodes do not have that part of the history, so they cannot say what happened in it. " +
+			"Ask a node that keeps all history.", canChange: true}
 	case errors.Is(failures, sdk.ErrNotFound) || errors.Is(failures, sdk.ErrTransferNotFound):
 		return card{Title: title, Notice: notFoundNotice, canChange: true}
 	}

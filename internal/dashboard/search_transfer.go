@@ -54,7 +54,8 @@ func (s searcher) queryTransfer(id types.TransferID) card {
 		}
 		// A node gives this "rejected" for any id whose sender and nonce a finalized transfer has, so also for a mistyped one.
 		if status.Reason == sdk.ReasonSuperseded {
-			notice := fmt.Sprintf("No finalized transfer has this id: account %d used nonce %d for one with another id. The id may be mistyped, so search for the UETR. ", id.Sender(), id.Nonce())
+			notice := fmt.Sprintf("No finalized transfer has this id: account %d used nonce %d for one with another id. "+
+				"The id may be mistyped, so search for the UETR. ", id.Sender(), id.Nonce())
 			return card{Title: "Transfer", Notice: notice + repeatWarning}, nil
 		}
 		result := s.describeStatus("Transfer", status)
@@ -108,7 +109,8 @@ func (s searcher) findUETR(uetr sdk.UETR, sender *uint64) card {
 		result.Notice = "Any account can use a UETR, so each status concerns only the transfer of its sender. Another may be on its way. " + repeatWarning
 		result.canChange = true
 	} else if payment := payments[0]; payment.Status == sdk.StatusRejected {
-		result.Notice += fmt.Sprintf(" That concerns only account %d. Another account may have paid with this UETR, and the outbox or gateway knows only the transfers of the members that it follows.", payment.Sender)
+		result.Notice += fmt.Sprintf(" That concerns only account %d. "+
+			"Another account may have paid with this UETR, and the outbox or gateway knows only the transfers of the members that it follows.", payment.Sender)
 		result.canChange = true
 	}
 	return result

@@ -16,7 +16,8 @@ import (
 )
 
 // contentPolicy has the browser refuse every inline script and every other origin.
-const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'self'; base-uri 'none'"
+const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'; " +
+	"form-action 'self'; base-uri 'none'"
 
 const (
 	overviewRefreshMs = 1000

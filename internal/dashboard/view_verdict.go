@@ -82,7 +82,8 @@ func evaluateNetwork(o *observation, v *view) verdict {
 		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
 	case o.isIsolated(o.head):
 		return verdict{levelBad, "Nodes are isolated",
-			fmt.Sprintf("They reach only %.1f%% of the stake. %s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
+			fmt.Sprintf("They reach only %.1f%% of the stake. "+
+				"%s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
 				health.GetPercent(o.head.ReachedStake, o.head.TotalStake), age)}
 	case o.isStalled() && o.isQuorumAbsent():
 		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age +

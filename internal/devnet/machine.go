@@ -81,7 +81,8 @@ func checkResources(directory *devnetdir.Directory, config types.Config, newNode
 	localNodeCount := len(listLocalNodes(directory))
 	cpuMsPerSlot := float64(localNodeCount) * (20 + 0.07*float64(len(directory.Nodes)))
 	if neededCores := cpuMsPerSlot / float64(config.SlotDurationMs); neededCores > float64(available.coreCount) {
-		return fmt.Errorf("this machine is too small: %d nodes with slot-duration=%dms need about %.1f cores, and it has %d; use fewer nodes or slots of at least %.0fms"+advice,
+		return fmt.Errorf(
+			"this machine is too small: %d nodes with slot-duration=%dms need about %.1f cores, and it has %d; use fewer nodes or slots of at least %.0fms"+advice,
 			localNodeCount, config.SlotDurationMs, neededCores, available.coreCount, 1+cpuMsPerSlot/float64(available.coreCount))
 	}
 	return nil

@@ -118,7 +118,8 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 		return credentialrules.IsRevoked(signed.Credential, e.core, e.network.GenesisRoot)
 	}
 	if holder.Role != types.RoleAPIToken && slices.ContainsFunc(credentials, isRevoked) {
-		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
+		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.",
+			"%s: %v", credentialPath, lastErr)
 	}
 	return newFinding(check, Failure, issueAdvice, "%s: %v", credentialPath, lastErr)
 }

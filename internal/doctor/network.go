@@ -167,7 +167,8 @@ func checkMemberClients(observed observation, contributions []*genesis.Contribut
 		}
 	}
 	if len(lackingMembers) > 0 {
-		return newFinding(check, Warning, "A bug in one client can stop or mislead their signers. If they have added nodes, pass their current files as --contribution.",
+		return newFinding(check, Warning,
+			"A bug in one client can stop or mislead their signers. If they have added nodes, pass their current files as --contribution.",
 			"%.1f%% of the stake has fewer than three clients: %s", health.GetPercent(lackingStake, totalStake), health.FormatMembers(observed.core, lackingMembers...))
 	}
 	return newFinding(check, Passed, "", "%.1f%% of the stake is known to have three clients, and none to have fewer",

@@ -24,7 +24,8 @@ func checkSync(observed observation) Finding {
 			"upgrade required: the network has moved to a protocol version that this node lacks")
 	case status.IsPinUnavailable:
 		return newFinding("sync", Failure,
-			"Run `puddlewick checkpoint export` against a node that you trust, and restart with the --wss-checkpoint that it prints. Or add a boot node that has that history.",
+			"Run `puddlewick checkpoint export` against a node that you trust, and restart with the --wss-checkpoint that it prints. "+
+				"Or add a boot node that has that history.",
 			"syncing: no peer has the pinned block of --wss-checkpoint; they have pruned it")
 	case status.State != sdk.NodeReady:
 		return newFinding("sync", Failure,

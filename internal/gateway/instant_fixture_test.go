@@ -128,7 +128,8 @@ func formatInstantMessage(delay time.Duration, replacements ...string) string {
 func formatReturn(number int, amount string) (line, message string) {
 	return fmt.Sprintf("PUT /v1/incoming/%s/returns/%d?sender=0", formatUETR(1), number), fmt.Sprintf(
 		`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09"><PmtRtr><GrpHdr><MsgId>R</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs>
-		<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><TxInf><OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="EUR">%s</RtrdIntrBkSttlmAmt></TxInf></PmtRtr></Document>`,
+		<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+		<TxInf><OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="EUR">%s</RtrdIntrBkSttlmAmt></TxInf></PmtRtr></Document>`,
 		time.Now().Format(time.RFC3339Nano), formatUETR(1), amount)
 }
 

@@ -210,7 +210,8 @@ func Verify(network *networkdir.Network) (*Assembly, error) {
 		return nil, err
 	}
 	if stored.GetProtocolVersion() == types.Version1 && stored.Config.SlotAt(time.Now().UnixMilli()) < 0 {
-		return nil, errors.New("protocol_version=1, in which a faulty proposer can spend from an account with a small-order key; assemble a new network again with this program")
+		return nil, errors.New(
+			"protocol_version=1, in which a faulty proposer can spend from an account with a small-order key; assemble a new network again with this program")
 	}
 	contributions, err := ReadFoundingContributions(network)
 	if err != nil {

@@ -73,7 +73,8 @@ func (s Summary) ListWarnings() (warnings []string) {
 		}
 	}
 	if len(namesLackingClients) > 0 {
-		warnings = append(warnings, fmt.Sprintf("%.1f%% of the stake belongs to members that run fewer than %d clients, whose signers a bug in one client can stop or mislead: %s.",
+		warnings = append(warnings, fmt.Sprintf(
+			"%.1f%% of the stake belongs to members that run fewer than %d clients, whose signers a bug in one client can stop or mislead: %s.",
 			100*float64(s.StakeLackingClients)/float64(s.TotalStake), ExpectedClientCount, strings.Join(namesLackingClients, ", ")))
 	}
 	return warnings

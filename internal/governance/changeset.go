@@ -53,7 +53,8 @@ func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*gene
 func listUnregisteredGroups(core *types.StateCore, contribution *genesis.Contribution) (groups []types.NewGroup, totalStake uint64, err error) {
 	member, isMember := FindMember(core, contribution.PublicKey)
 	if namesake, hasNamesake := findMemberByName(core, contribution.Name); !isMember && hasNamesake {
-		return nil, 0, fmt.Errorf("the contribution is signed by public_key=%s, expected member %d's current key %s; that member signs it again with `member configure` and --node",
+		return nil, 0, fmt.Errorf(
+			"the contribution is signed by public_key=%s, expected member %d's current key %s; that member signs it again with `member configure` and --node",
 			contribution.PublicKey, namesake, core.Members[namesake].PublicKey)
 	}
 	if !isMember {

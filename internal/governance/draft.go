@@ -40,7 +40,9 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 		return err
 	}
 	if member, isFound := findMemberByName(core, genesis.DecodeName(admission.Name)); isFound {
-		return fmt.Errorf("at slot %d the active member %d already has name=%q, expected a new name; `change-set --add` adds a member's groups, and `rotate-member-key` replaces its key. If it was removed since, give a later state with --node or --checkpoint-bundle",
+		return fmt.Errorf("at slot %d the active member %d already has name=%q, expected a new name; "+
+			"`change-set --add` adds a member's groups, and `rotate-member-key` replaces its key. "+
+			"If it was removed since, give a later state with --node or --checkpoint-bundle",
 			core.Position.GetSlot(), member, GetMemberName(core, member))
 	}
 	return nil
@@ -90,7 +92,8 @@ func (f *File) WaitForFinalizedNonce(ctx context.Context, pool *sdk.Pool, config
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Duration(config.SlotDurationMs)*time.Millisecond)
 	defer cancel()
 	if _, err := WaitForState(ctx, pool, sdk.Finalized, isReached); err != nil {
-		return fmt.Errorf("the operation with nonce=%d is not finalized, so a reorg can change the next nonce; wait for it, or draft ahead with --nonce %d and use that nonce for any replacement too: %w",
+		return fmt.Errorf("the operation with nonce=%d is not finalized, so a reorg can change the next nonce; "+
+			"wait for it, or draft ahead with --nonce %d and use that nonce for any replacement too: %w",
 			f.Operation.Nonce-1, f.Operation.Nonce, err)
 	}
 	return nil

@@ -27,5 +27,6 @@ func (f *File) CheckPossession(config types.Config) error {
 		slices.ContainsFunc(f.Approvals, func(approval Approval) bool { return approval.PublicKey == rotation.PublicKey }) {
 		return nil
 	}
-	return fmt.Errorf("the new public_key=%s has not signed this operation, so it may be mistyped; member %d must run `governance sign FILE --member-key NEXT_KEY --member INDEX` before it can be submitted", rotation.PublicKey, rotation.Member)
+	return fmt.Errorf("the new public_key=%s has not signed this operation, so it may be mistyped; "+
+		"member %d must run `governance sign FILE --member-key NEXT_KEY --member INDEX` before it can be submitted", rotation.PublicKey, rotation.Member)
 }

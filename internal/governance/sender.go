@@ -74,7 +74,8 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 	case mayBeIncluded:
 		s.refusal = nil
 	case !s.mayBeAccepted && s.refusal != nil:
-		return fmt.Errorf("a node refuses the operation on its present head. If it was submitted before, it can still take effect until slot %d, so replace it only with --nonce %d: %w",
+		return fmt.Errorf("a node refuses the operation on its present head. "+
+			"If it was submitted before, it can still take effect until slot %d, so replace it only with --nonce %d: %w",
 			operation.ExpirySlot, operation.Nonce, s.lastErr)
 	case !s.mayBeAccepted:
 		return s.lastErr

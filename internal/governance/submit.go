@@ -70,7 +70,8 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 		return Result{}, err
 	}
 	if transition.IsNonceUsed(&finalized.Core, file.Operation) {
-		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used or passed in the finalized state, by this operation or by another; this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
+		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used or passed in the finalized state, by this operation or by another; "+
+			"this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
 	}
 	sender := operationSender{pool: pool, file: file}
 	if err := sender.submitUnlessIncluded(ctx); err != nil {
@@ -205,7 +206,8 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		// Another draft of a revocation has the same effect, and cannot apply twice.
 		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
 			return searchOutcome{isDecided: true,
-				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
+				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; "+
+					"a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
 		}
 		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.GetSlot(), BlockRoot: block.Root()}}
 	}

@@ -74,7 +74,8 @@ func (d *Directory) Configure(options ConfigureOptions) (Configuration, error) {
 	publicKey := keys.GetPublicKey(d.Key)
 	member, isMember := governance.FindMember(options.Finalized, publicKey)
 	if !isMember {
-		return Configuration{}, fmt.Errorf("no active member has the key %s at slot %d; a member that was admitted later needs --node or --checkpoint-bundle to find its index", publicKey, options.Finalized.Position.GetSlot())
+		return Configuration{}, fmt.Errorf("no active member has the key %s at slot %d; "+
+			"a member that was admitted later needs --node or --checkpoint-bundle to find its index", publicKey, options.Finalized.Position.GetSlot())
 	}
 	specs, err := d.listNodeSpecs()
 	if err != nil {

@@ -203,7 +203,8 @@ func checkClientCount(specs []NodeSpec) error {
 		clients[spec.Client] = true
 	}
 	if len(clients) < genesis.ExpectedClientCount {
-		return fmt.Errorf("clients=%v, expected %d different ones: a signer uses only its member's nodes, so a bug in one client could stop or mislead it; add nodes, or --allow-fewer-clients",
+		return fmt.Errorf("clients=%v, expected %d different ones: a signer uses only its member's nodes, so a bug in one client could stop or mislead it; "+
+			"add nodes, or --allow-fewer-clients",
 			slices.Sorted(maps.Keys(clients)), genesis.ExpectedClientCount)
 	}
 	return nil

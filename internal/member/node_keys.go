@@ -19,8 +19,9 @@ const unissuedSuffix = ".unissued"
 var (
 	errNodeKeyMissing    = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
 	errNodeKeyRevoked    = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
-	errCredentialDeleted = errors.New("its credential file is missing, and may have had one of the member's revoked serials; copy that file from its host, replace a revoked key, or else run `credential issue --never-revoked` for the key")
-	errNodeKeyUnchecked  = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
+	errCredentialDeleted = errors.New("its credential file is missing, and may have had one of the member's revoked serials; " +
+		"copy that file from its host, replace a revoked key, or else run `credential issue --never-revoked` for the key")
+	errNodeKeyUnchecked = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
 )
 
 // nodeKeys is what the member directory shows about the keys that its signers should trust.

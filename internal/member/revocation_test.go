@@ -25,7 +25,7 @@ func TestConfigureIssuesNothingForRevokedKey(t *testing.T) {
 	configuration, err := alder.Configure(newConfigureOptions(network, core, 1))
 	must(t, err)
 	if warnings := strings.Join(configuration.Nodes[0].Warnings, "\n"); isPresent(path) || !strings.Contains(warnings, "replace the key") {
-		t.Errorf("has credential=%v warnings=%q, expected none and the cure", isPresent(path), warnings)
+		t.Errorf("has credential=%v warnings=%q, expected none and the remediation", isPresent(path), warnings)
 	}
 }
 
@@ -85,7 +85,7 @@ func TestConfigureDoesNotReplaceADeletedCredentialThatMayBeRevoked(t *testing.T)
 	}
 	must(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)))
 	if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), "credential issue") {
-		t.Errorf("error=%v, expected a refusal to list that node, with the cure", err)
+		t.Errorf("error=%v, expected a refusal to list that node, with the remediation", err)
 	}
 }
 

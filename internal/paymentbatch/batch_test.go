@@ -10,7 +10,8 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-const messageFormat = `<FICdtTrf xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08"><GrpHdr><MsgId>M1</MsgId><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+const messageFormat = `<FICdtTrf xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08"><GrpHdr><MsgId>M1</MsgId><NbOfTxs>1</NbOfTxs><SttlmInf>` +
+	`<SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 <CdtTrfTxInf><PmtId><TxId>T1</TxId></PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>
 <IntrBkSttlmDt>2030-01-08</IntrBkSttlmDt><SttlmTmReq><RjctTm>%s</RjctTm></SttlmTmReq>
 <Dbtr><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></Dbtr><Cdtr><FinInstnId><BICFI>BBBBDEFF</BICFI></FinInstnId></Cdtr></CdtTrfTxInf></FICdtTrf>`

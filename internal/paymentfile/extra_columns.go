@@ -43,7 +43,8 @@ var columnPatterns = []struct {
 	{columnDescriptive, compileLazyPattern(`^` + subjectWords + descriptiveWords + `(number|no|nr|code|line)?$`)},
 	{columnDescriptive, compileLazyPattern(`^` + subjectWords +
 		`((account|order|batch|contract|document|po)(number|no|nr)|(sort|swift|postal|post|zip|bank)code)$`)},
-	{columnDescriptive, compileLazyPattern(`^((row|line|index)(number|no|nr)?|(created|updated)(at|on|by|date)?|(creation|invoice|mandate|birth)date|dateofbirth)$`)},
+	{columnDescriptive, compileLazyPattern(
+		`^((row|line|index)(number|no|nr)?|(created|updated)(at|on|by|date)?|(creation|invoice|mandate|birth)date|dateofbirth)$`)},
 }
 
 var nameSeparatorPattern = regexp.MustCompile(`[^\pL\d]|\d+$`)

@@ -9,7 +9,8 @@ import (
 
 // envelopedPacs has an empty comment wherever a test inserts elements.
 var envelopedPacs = "<Envelope><AppHdr><BizMsgIdr>B1</BizMsgIdr><!--application--></AppHdr>" + formatPacs(
-	"<CreDtTm>2026-03-09T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>2026-03-10</IntrBkSttlmDt><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf><!--group-->",
+	"<CreDtTm>2026-03-09T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>2026-03-10</IntrBkSttlmDt><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"+
+		"<!--group-->",
 	"<CdtTrfTxInf><PmtId><InstrId>I1</InstrId><EndToEndId>E1</EndToEndId><TxId>X1</TxId><UETR>U1</UETR><ClrSysRef>C1</ClrSysRef></PmtId>"+
 		`<IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt><!--transaction-->`+agents+"<Cdtr><Nm>Creditor</Nm></Cdtr></CdtTrfTxInf>") + "<!--envelope--></Envelope>"
 

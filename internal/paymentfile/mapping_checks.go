@@ -10,7 +10,8 @@ import (
 
 var (
 	// getOwnerColumnPattern matches the names that are descriptive only in a mapping, without their separators.
-	getOwnerColumnPattern = compileLazyPattern(`^((bank|member|institution|participant|branch|owner)(name|id|code|number|no)?|label|alias|lei|(identifier)?(type|kind))$`)
+	getOwnerColumnPattern = compileLazyPattern(
+		`^((bank|member|institution|participant|branch|owner)(name|id|code|number|no)?|label|alias|lei|(identifier)?(type|kind))$`)
 	// getTitleWordPattern matches a word such as "Accounts", which has the syntax of a BIC.
 	getTitleWordPattern = compileLazyPattern(`^[A-Z][a-z]+( [A-Za-z]+)*$`)
 )
@@ -42,7 +43,8 @@ func (m *Mapping) addExtraCells(rows *table, columns []extraColumn, line int) er
 		case column.kind == columnCurrency:
 			m.lineByCurrency[cell] = cmp.Or(m.lineByCurrency[cell], line)
 		default:
-			return fmt.Errorf("column %.80q: value=%.80q may decide whether the row applies; delete the rows that do not apply, and remove the column or name it note", column.name, cell)
+			return fmt.Errorf("column %.80q: value=%.80q may decide whether the row applies; delete the rows that do not apply, and remove the column or name it note",
+				column.name, cell)
 		}
 	}
 	return nil

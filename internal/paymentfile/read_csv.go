@@ -12,9 +12,10 @@ import (
 
 var (
 	// getPaymentRowPattern matches a UUID and, in another cell, a digit.
-	getPaymentRowPattern = compileLazyPattern(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
-	leadingZeroPattern   = regexp.MustCompile(`^\+?0[0-9]`)
-	totalLabelPattern    = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
+	getPaymentRowPattern = compileLazyPattern(
+		`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
+	leadingZeroPattern = regexp.MustCompile(`^\+?0[0-9]`)
+	totalLabelPattern  = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
 )
 
 func readPaymentCSV(text io.Reader, builder *fileBuilder) error {

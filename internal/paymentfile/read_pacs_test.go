@@ -11,7 +11,8 @@ import (
 
 var (
 	agents    = formatAgent("InstgAgt", "AAAADEFF") + formatAgent("InstdAgt", "BBBBFRPP")
-	cleanPacs = formatPacs(`<NbOfTxs>2</NbOfTxs><CtrlSum>12.57</CtrlSum><TtlIntrBkSttlmAmt Ccy="EUR">12.570</TtlIntrBkSttlmAmt><IntrBkSttlmDt>2026-03-10</IntrBkSttlmDt>`,
+	cleanPacs = formatPacs(
+		`<NbOfTxs>2</NbOfTxs><CtrlSum>12.57</CtrlSum><TtlIntrBkSttlmAmt Ccy="EUR">12.570</TtlIntrBkSttlmAmt><IntrBkSttlmDt>2026-03-10</IntrBkSttlmDt>`,
 		formatTransaction("U1", "12.50", agents)+formatTransaction("U2", "0.07", agents))
 )
 

@@ -70,7 +70,8 @@ func TestWriteResultsCSV(t *testing.T) {
 	results[1].Reason = "=1+1"
 	var output strings.Builder
 	requireNoError(t, WriteResultsCSV(&output, euro, slices.Values(results)))
-	requireText(t, output.String(), expandUETRs(`uetr,sender,recipient,amount,currency,transfer_id,status,reason,block_slot,time,format_version,paid_count,paid_total
+	requireText(t, output.String(), expandUETRs(
+		`uetr,sender,recipient,amount,currency,transfer_id,status,reason,block_slot,time,format_version,paid_count,paid_total
 U1,1,2,12.50,EUR,`+testID+`,settled,,9,2026-03-10T12:00:06Z,1,1,12.50
 U1,1,2,12.50,EUR,,pending,'=1+1,,,1,1,12.50
 `))

@@ -45,7 +45,7 @@ type knownSets struct {
 	sets types.Sets
 }
 
-// checkKnownPoint refuses a verified record that finalizes past the known point on the word of an earlier set.
+// checkKnownPoint refuses a verified record that finalizes past the known point with only an earlier set's signatures.
 func (v *Verifier) checkKnownPoint(record *types.FinalizedRecord) error {
 	if v.knownPoint == nil {
 		return nil

@@ -134,7 +134,8 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	}
 	if err == nil && len(a.refusals) > 0 {
 		if last := a.refusals[len(a.refusals)-1]; a.knownCount > 0 && !a.isKnownOnly {
-			last.Cause = fmt.Errorf("%w; %d other payments of this batch were accepted earlier, so a corrected batch must keep their UETRs, or the identifiers from which those derive", last.Cause, a.knownCount)
+			last.Cause = fmt.Errorf("%w; %d other payments of this batch were accepted earlier, so a corrected batch must keep their UETRs, "+
+				"or the identifiers from which those derive", last.Cause, a.knownCount)
 		}
 		return a.refusals
 	}

@@ -48,7 +48,7 @@ func (f *fixture) requireGapRefusal(box *outbox.Outbox, batch []outbox.Payment) 
 	f.t.Helper()
 	_, err := f.trySend(box, batch, outbox.StageAcknowledged)
 	if !errors.Is(err, sdk.ErrHistoryUnavailable) || !strings.Contains(err.Error(), "add a node") {
-		f.t.Fatalf("error=%v, expected ErrHistoryUnavailable with its cure", err)
+		f.t.Fatalf("error=%v, expected ErrHistoryUnavailable with its remediation", err)
 	}
 }
 

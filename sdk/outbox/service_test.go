@@ -148,7 +148,7 @@ func TestInventedQueueIsNeverSignedOrContinued(t *testing.T) {
 	})
 }
 
-func TestUselessNodeIsLeftWithinTwoSeconds(t *testing.T) {
+func TestUnusableNodeIsLeftWithinTwoSeconds(t *testing.T) {
 	t.Parallel()
 	for name, behavior := range map[string]sdktest.Behavior{
 		"paused": {IsPaused: true}, "down": {IsDown: true}, "syncing": {IsSyncing: true}, "rate limited": {IsRateLimited: true},

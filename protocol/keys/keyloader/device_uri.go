@@ -14,7 +14,8 @@ import (
 )
 
 // errDeviceURI does not quote the URI, which may contain a PIN.
-var errDeviceURI = errors.New("invalid PKCS#11 URI, expected pkcs11:token=LABEL;object=LABEL?module-path=/LIBRARY&pin-source=/FILE, or serial for token and id for object")
+var errDeviceURI = errors.New(
+	"invalid PKCS#11 URI, expected pkcs11:token=LABEL;object=LABEL?module-path=/LIBRARY&pin-source=/FILE, or serial for token and id for object")
 
 // deviceLocation is a parsed RFC 7512 URI.
 type deviceLocation struct {
