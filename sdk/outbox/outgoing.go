@@ -178,9 +178,10 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 	}
 	var members memberSet
 	var states []storage.Member
+	var lastRead sdk.BlockID
 	from := endOfChain
 	err = r.update(ctx, func() {
-		members = r.followed
+		members, lastRead = r.followed, r.finalized
 		for _, member := range members.listMembers() {
 			state := r.store.GetMember(member)
 			states, from = append(states, state), types.MinPosition(from, getFirstUnread(state.NextOutgoing))
@@ -190,6 +191,12 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 		return false, err
 	}
 	finalizedSlot := finalized.Position.GetSlot()
+	if lastRead.Position.IsBefore(from) && finalizedSlot >= from.GetSlot()+minSkippedSlots {
+		from, err = r.applyCachedBranch(ctx, client, finalized.BlockHeader, lastRead, from, &members)
+		if err != nil {
+			return false, err
+		}
+	}
 	checkpointSlot := finalizedSlot - finalizedSlot%r.options.Config.SlotsPerEpoch
 	if canSkip && checkpointSlot >= from.GetSlot()+max(minSkippedSlots, r.verifier.GetOwners().GetAccountCount()/accountsPerSkippedSlot) {
 		return true, nil
@@ -199,6 +206,37 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 		return false, err
 	}
 	return false, r.update(ctx, func() { r.markRead(states, finalized) })
+}
+
+// applyCachedBranch applies the finalized part of the cached branch after parent, which is before from, and returns the first unread
+// position. The views are linked by their roots, so one proof covers a whole stall, while the nodes are busiest
+// (journal/bug-861-backlog-unread-at-deadline.md).
+func (r *outgoingReader) applyCachedBranch(
+	ctx context.Context, client *sdk.Client, finalized types.BlockHeader, parent sdk.BlockID, from types.Position, members *memberSet,
+) (next types.Position, err error) {
+	views := r.views.listViews(parent.Position.GetSuccessor(), members)
+	var ids []sdk.BlockID
+	for _, view := range views {
+		if !view.id.Position.IsBefore(from) && !view.id.Position.IsAfter(finalized.Position) {
+			ids = append(ids, *view.id)
+		}
+	}
+	if len(ids) == 0 || views[0].parentRoot != parent.Root {
+		return from, nil
+	}
+	last := ids[len(ids)-1]
+	proved, err := r.verifier.ListFinalizedBlocks(ctx, client, finalized, last.Position)
+	if err != nil || proved[0] != last { // A reorg has orphaned it.
+		return from, err
+	}
+	return last.Position.GetSuccessor(), r.applyBlocks(ctx, client, ids, members)
+}
+
+// applyBlocks applies consecutive finalized blocks.
+func (r *outgoingReader) applyBlocks(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet) error {
+	return r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
+		return true, r.execute(ctx, func() error { return r.observer.applyFinalizedView(view) })
+	})
 }
 
 // applyLatestBlocks is applyFinalizedBlocks, and returns the last header. After a pass that took more than a slot
@@ -230,10 +268,7 @@ func (r *outgoingReader) applyFinalizedBlocks(
 		if err != nil {
 			return err
 		}
-		err = r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
-			return true, r.execute(ctx, func() error { return r.observer.applyFinalizedView(view) })
-		})
-		if err != nil {
+		if err := r.applyBlocks(ctx, client, ids, members); err != nil {
 			return err
 		}
 		from = ids[len(ids)-1].Position.GetSuccessor() // Its slot may have further segments.
