@@ -153,20 +153,35 @@ func (a *Account) HashSSZ() Root {
 func (*Account) AppendRootsSSZ(roots []Root, elements any) []Root {
 	accounts := elements.([]Account)
 	roots = slices.Grow(roots, len(accounts))
-	nodes := make([]Root, 4*min(len(accounts), hashBatchSize))
+	buffer := make([]Root, 4*min(len(accounts), hashBatchSize))
 	for batch := range slices.Chunk(accounts, hashBatchSize) {
+		nodes, noncePairs := buffer[:2*len(batch)], buffer[2*len(batch):][:0]
 		for index := range batch {
-			leaves := batch[index].getLeaves()
-			copy(nodes[4*index:], leaves[:4])
+			account := &batch[index]
+			nodes[2*index], nodes[2*index+1] = Root(account.PublicKey), ssz.PackUint(account.Balance)
+			if account.hasSent() {
+				noncePairs = append(noncePairs, ssz.PackUint(account.Nonce), packBytes(account.PreviousHash[:]))
+			}
 		}
-		leftHalves := ssz.HashPairs(ssz.HashPairs(nodes[:4*len(batch)]))
-		for index, left := range slices.Backward(leftHalves) { // They are at the start of nodes.
-			nodes[2*index], nodes[2*index+1] = left, getMemberSubtreeRoot(batch[index].Member)
+		nonceRoots := ssz.HashPairs(noncePairs)
+		for index, keyRoot := range slices.Backward(ssz.HashPairs(nodes)) { // They are at the start of nodes.
+			nodes[2*index], nodes[2*index+1] = keyRoot, unsentNonceRoot
+			if last := len(nonceRoots) - 1; batch[index].hasSent() {
+				nodes[2*index+1], nonceRoots = nonceRoots[last], nonceRoots[:last]
+			}
 		}
-		roots = append(roots, ssz.HashPairs(nodes[:2*len(batch)])...)
+		for index, leftHalf := range slices.Backward(ssz.HashPairs(nodes)) {
+			nodes[2*index], nodes[2*index+1] = leftHalf, getMemberSubtreeRoot(batch[index].Member)
+		}
+		roots = append(roots, ssz.HashPairs(nodes)...)
 	}
 	return roots
 }
+
+// unsentNonceRoot covers Nonce and PreviousHash unless hasSent, which spares a hash for each account of a genesis.
+var unsentNonceRoot = ssz.HashPair(Root{}, Root{})
+
+func (a *Account) hasSent() bool { return a.Nonce != 0 || a.PreviousHash != [8]byte{} }
 
 // getMemberSubtreeRoots has the right half of an account's tree for each member, which spares three of its seven hashes.
 var getMemberSubtreeRoots = sync.OnceValue(func() (roots []Root) {
