@@ -71,7 +71,8 @@ func newComponents(env *environment, followNodes func()) (c components) {
 		session: c.session, sequencer: c.sequencer, head: c.head, deliveries: c.deliveries,
 	}
 	c.supervisor = &supervisor{
-		environment: env, payments: c.payments, gate: c.gate, scheduler: c.scheduler, session: c.session, head: c.head, answers: c.answers, deliveries: c.deliveries,
+		environment: env, payments: c.payments, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer,
+		head: c.head, answers: c.answers, deliveries: c.deliveries,
 	}
 	c.lag = &lagMonitor{environment: env, payments: c.payments, writer: c.writer, session: c.session, trigger: newSignal()}
 	c.submitter = &submitter{

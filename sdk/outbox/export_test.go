@@ -46,6 +46,11 @@ func (o *Outbox) FillBranchCache() error {
 	})
 }
 
+// EvictIdleSigners does what maxIdleSigners further senders would cause.
+func (o *Outbox) EvictIdleSigners() error {
+	return o.update(o.ctx, func() { o.supervisor.sequencer.evictIdleSigners(0) })
+}
+
 // DeriveClaimUETR is deriveClaimUETR.
 func (p Payment) DeriveClaimUETR() UETR { return p.deriveClaimUETR() }
 

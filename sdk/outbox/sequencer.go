@@ -1,9 +1,14 @@
 package outbox
 
 import (
+	"maps"
+
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
+
+// maxIdleSigners, of accounts without a queued payment, take about 3 MiB (journal/soak.md).
+const maxIdleSigners = 16_384
 
 // sequencer gives the queued payments their nonces, around the transfers of other outboxes. Only the loop may use it.
 type sequencer struct {
@@ -20,6 +25,16 @@ func (s *sequencer) setSigner(sender uint64, signer *accountSigner) {
 	s.signers[sender] = signer
 	if q := s.payments.queues[sender]; q != nil {
 		q.needsBranch = true
+	}
+}
+
+// evictIdleSigners drops the idle signers if there are more than maxCount. It keeps those of devices, where finding one again is slow.
+// It needs a command of its own, because an admission stores its batch with the signers that it has just seen.
+func (s *sequencer) evictIdleSigners(maxCount int) {
+	if len(s.signers) > len(s.payments.queues)+maxCount {
+		maps.DeleteFunc(s.signers, func(sender uint64, signer *accountSigner) bool {
+			return s.payments.queues[sender] == nil && (signer == nil || !signer.isInDevice())
+		})
 	}
 }
 

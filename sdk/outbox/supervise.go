@@ -21,6 +21,7 @@ type supervisor struct {
 	gate       *sendGate
 	scheduler  *scheduler
 	session    *nodeSession
+	sequencer  *sequencer
 	head       *headReader
 	answers    *answerHandler
 	deliveries *deliveryTracker
@@ -37,6 +38,7 @@ func (s *supervisor) superviseQueues() {
 		err := s.update(s.ctx, func() {
 			s.deliveries.checkFailures()
 			s.session.checkRecovery()
+			s.sequencer.evictIdleSigners(maxIdleSigners)
 			s.nodes.SetBacklog(!s.payments.isIncludedThrough(lastSequences[0]))
 			lastSequences = append(lastSequences[1:], s.payments.lastSequence)
 			s.scheduler.unblockQueues()

@@ -31,7 +31,7 @@ type Options struct {
 	Verifier *sdk.Verifier
 	// BankNodes[m] lists the nodes that member m uses, in failover order.
 	BankNodes [][]Node
-	// GetAccountKey is called once for each sender, concurrently.
+	// GetAccountKey is called concurrently, and again for a sender that has been idle.
 	GetAccountKey func(account uint64) ed25519.PrivateKey
 
 	// Initial is a finalized block and its state, after which no sender has a
