@@ -142,7 +142,7 @@ func followWithMetrics(ctx context.Context, exporter *archiver.Exporter, metrics
 }
 
 func describeArchive(location string, status archiver.Status) string {
-	return fmt.Sprintf("%s has %d files with %d bytes, up to the finalized slot %d", location, status.FileCount, status.ByteCount, status.GetLastSlot())
+	return fmt.Sprintf("%s has file_count=%d and %d bytes, up to the finalized slot %d", location, status.FileCount, status.ByteCount, status.GetLastSlot())
 }
 
 func newArchiveVerifyCommand() *cobra.Command {

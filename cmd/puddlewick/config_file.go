@@ -43,7 +43,11 @@ func applyConfigFile(flags *pflag.FlagSet, content []byte, directoryPath string)
 		Values map[string]yaml.Node `yaml:",inline"`
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	if err := decoder.Decode(&document); err != nil || !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
+	err := decoder.Decode(&document)
+	if errors.Is(err, io.EOF) {
+		return errors.New("the file is empty, expected flags and their values")
+	}
+	if err != nil || !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return fmt.Errorf("expected one YAML document of flags and their values: %w", cmp.Or(err, errors.New("text follows it")))
 	}
 	for _, name := range slices.Sorted(maps.Keys(document.Values)) {

@@ -141,6 +141,9 @@ func (c *connection) printRegistry(table io.Writer, registry governance.Registry
 			fmt.Fprintf(table, "Member %d blocks debits of the accounts %v, and credits of %v.\n", member.Index, member.DebitBlocked, member.CreditBlocked)
 		}
 	}
+	if registry.SegmentIntervalMs > 0 {
+		fmt.Fprintf(table, "The segment interval is %d ms. ", registry.SegmentIntervalMs)
+	}
 	fmt.Fprintf(table, "The segment limit of a slot is %d.\n", registry.SegmentLimit)
 	fmt.Fprintf(table, "At slot %d: %d accounts hold %s. A block has up to %d transfers. Validator set %d; change pending: %t.\n",
 		registry.Slot, registry.AccountCount, c.formatMoney(registry.TotalSupply), registry.BlockLimit, registry.SetNumber, registry.IsChangePending)

@@ -113,7 +113,8 @@ func newMemberAddNodeCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(),
-			"%s now has %d nodes. `governance create change-set --add` registers their key groups, and `member configure` makes them runnable.\n",
+			"%s now has %d nodes. `governance create change-set --add` registers the key groups of those with validators, "+
+				"and `member configure` makes every node runnable.\n",
 			directory.GetContributionPath(), len(directory.Contribution.Nodes))
 		return nil
 	}

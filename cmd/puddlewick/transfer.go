@@ -124,7 +124,7 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 
 // checkNotRejected gives the exit status for a final result other than settled. Only one that moved no money gets exitRejected.
 func checkNotRejected(status sdk.TransferStatus) error {
-	err := fmt.Errorf("the payment is %s", describeStatus(status))
+	err := fmt.Errorf("payment result: %s", describeStatus(status))
 	switch {
 	case !status.Finalized || status.Status == sdk.StatusSettled:
 		return nil

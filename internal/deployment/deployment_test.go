@@ -70,7 +70,8 @@ func TestHostListErrorsNameTheCause(t *testing.T) {
 		"- {host: a}":                       "entry 1: nodes=0",
 		"- {host: ../a, nodes: 1}":          `host="../a"`,
 		sampleHosts + "---\n" + sampleHosts: "second YAML document",
-		sampleHosts + "- {host: A.example, nodes: 1}": "entry 3: host=A.example is listed twice",
+		sampleHosts + "- {host: A.example, nodes: 1}":     "entry 3: host=A.example is listed twice",
+		sampleHosts + "- {host: b, site: East, nodes: 1}": `entry 3: site="East" differs`,
 	} {
 		if _, err := parseHosts([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content=%q: error=%v, expected %q", content, err, expected)

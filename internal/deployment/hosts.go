@@ -51,18 +51,21 @@ func parseHosts(content []byte) (hosts []Host, err error) {
 	if !errors.Is(nextDocumentErr, io.EOF) {
 		return nil, errors.New("the file has a second YAML document, expected one list")
 	}
-	isListed := map[string]bool{}
+	isListed, siteSpellings := map[string]bool{}, map[string]string{}
 	for index, host := range hosts {
 		err := nodeconfig.CheckHost(host.Name)
 		if host.NodeCount < 1 {
 			err = fmt.Errorf("nodes=%d, expected at least 1", host.NodeCount)
 		} else if isListed[strings.ToLower(host.Name)] {
 			err = fmt.Errorf("host=%s is listed twice", host.Name)
+		} else if earlier, exists := siteSpellings[strings.ToLower(host.Site)]; exists && earlier != host.Site {
+			err = fmt.Errorf("site=%q differs from the earlier site=%q only in letter case, expected one spelling", host.Site, earlier)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", index+1, err)
 		}
 		isListed[strings.ToLower(host.Name)] = true
+		siteSpellings[strings.ToLower(host.Site)] = host.Site
 	}
 	return hosts, nil
 }
