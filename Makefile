@@ -12,8 +12,8 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-gateway-faults test-known-bugs bench bench-programs \
-	campaign-differential campaign-simulation campaign-generated lint install dist clean
+.PHONY: build programs devnet example-banks test test-quick test-race test-alerts test-interop test-differential test-browser test-install test-upgrade \
+	test-gateway-faults test-power-loss test-known-bugs bench bench-programs campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
 build: programs
@@ -85,6 +85,10 @@ test-upgrade: programs
 test-gateway-faults:
 	go test -tags gatewayfaults -count=1 -timeout 45m -v ./tests/gateway/faults -seed $(or $(SEED),1)
 
+# Cuts the power of one member and of the whole network in turn (docs/promises.md). Needs Linux, root and loop devices, and about ten minutes.
+test-power-loss:
+	go test -tags powerloss -count=1 -timeout 45m -v ./tests/promises -seed $(or $(SEED),1)
+
 # Runs the slow expected failures of open bugs, and fails if one no longer shows.
 # BUG=NUMBER selects one bug, also one that needs an hour, 120 nodes or several runs.
 test-known-bugs:
@@ -108,7 +112,7 @@ campaign-generated: build
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts,knownbugs,gatewayfaults ./...
+	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts,knownbugs,gatewayfaults,powerloss ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
