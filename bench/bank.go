@@ -50,10 +50,10 @@ func (b *benchmark) runBank(ctx context.Context, client string) error {
 		if err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, banks.close()) }()
+		defer func() { err = errors.Join(err, banks.closeBanks()) }()
 		result, err := measureLonePayments(ctx, n, banks, b.slotCount)
 		if err == nil {
-			err = b.record(client, "idle", result)
+			err = b.recordResult(client, "idle", result)
 		}
 		for _, file := range []struct {
 			label string
@@ -63,7 +63,7 @@ func (b *benchmark) runBank(ctx context.Context, client string) error {
 				result, err = measureFile(ctx, banks, file.send)
 			}
 			if err == nil {
-				err = b.record(client, file.label, result)
+				err = b.recordResult(client, file.label, result)
 			}
 		}
 		return err

@@ -83,7 +83,7 @@ func (b *benchmark) openBanks(ctx context.Context, n *network) (*bankSet, error)
 		return nil, err
 	}
 	if err := s.startGateway(ctx); err != nil {
-		return nil, errors.Join(err, s.close())
+		return nil, errors.Join(err, s.closeBanks())
 	}
 	return s, nil
 }
@@ -123,7 +123,7 @@ func (s *bankSet) startGateway(ctx context.Context) error {
 	})
 }
 
-func (s *bankSet) close() error {
+func (s *bankSet) closeBanks() error {
 	if s.gatewayProcess != nil {
 		_ = s.gatewayProcess.Process.Kill() // It may have exited.
 		_ = s.gatewayProcess.Wait()         // It reports that signal.

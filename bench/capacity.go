@@ -50,7 +50,7 @@ func (b *benchmark) recordRate(ctx context.Context, client string, rate float64)
 	if err != nil {
 		return err
 	}
-	return b.record(client, "", result)
+	return b.recordResult(client, "", result)
 }
 
 // saturationResult brackets the rate at which a client saturates. A bound that the search did not find is 0.
@@ -100,13 +100,13 @@ func (b *benchmark) runSaturation(ctx context.Context, client string) error {
 		if err != nil {
 			return false, err
 		}
-		return probe.IsSustained, b.record(client, "probe", probe)
+		return probe.IsSustained, b.recordResult(client, "probe", probe)
 	})
 	if err != nil {
 		return err
 	}
 	b.sustainedRates[client] = result.HighestSustained
-	return b.record(client, "result", result)
+	return b.recordResult(client, "result", result)
 }
 
 // overloadResult is a load of overloadFactor times the rate for which the network is sized.
@@ -134,5 +134,5 @@ func (b *benchmark) runOverload(ctx context.Context, client string) error {
 	}
 	// A node pushes back by refusing, or by answering so slowly that over a slot's rows wait at the banks.
 	hasBackpressure := result.RefusedRequestCount > 0 || float64(result.MaxUnacknowledged) > result.OfferedPerSecond*b.slotDuration.Seconds()
-	return b.record(client, "", overloadResult{result, designRate, hasBackpressure, result.GoodputPerSecond >= minOverloadGoodput*designRate})
+	return b.recordResult(client, "", overloadResult{result, designRate, hasBackpressure, result.GoodputPerSecond >= minOverloadGoodput*designRate})
 }

@@ -89,7 +89,7 @@ func (r *endpointRun) recordDurations(label string, callCount int, call func() (
 	}
 	slices.Sort(milliseconds)
 	result := endpointResult{callCount, milliseconds[callCount/2], milliseconds[callCount-1], 1000 * (last.CPUTime - first.CPUTime).Seconds() / float64(callCount)}
-	return r.record(r.network.GetDirectory().Clients[0], label, result)
+	return r.recordResult(r.network.GetDirectory().Clients[0], label, result)
 }
 
 func (r *endpointRun) signTransfers(context.Context) error {

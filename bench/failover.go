@@ -39,12 +39,12 @@ func (b *benchmark) runFailover(ctx context.Context, client string) error {
 			if err != nil {
 				return err
 			}
-			defer func() { err = errors.Join(err, banks.close()) }()
+			defer func() { err = errors.Join(err, banks.closeBanks()) }()
 			result, err := measureFault(ctx, banks, func(ctx context.Context) error { return fault.inject(ctx, n) })
 			if err != nil {
 				return err
 			}
-			return b.record(client, fault.label, result)
+			return b.recordResult(client, fault.label, result)
 		})
 		if err != nil {
 			return err

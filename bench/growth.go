@@ -62,7 +62,7 @@ func (b *benchmark) measureSize(ctx context.Context, options devnet.Options) err
 			return err
 		}
 		result.PeakDiskMiB = n.peakDiskMiB.Load()
-		return b.record(options.Clients[0], "", result)
+		return b.recordResult(options.Clients[0], "", result)
 	})
 	if err != nil {
 		return fmt.Errorf("accounts=%d, validators=%d: %w", options.AccountCount, options.ValidatorCount, err)

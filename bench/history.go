@@ -76,7 +76,7 @@ func (b *benchmark) runHistory(ctx context.Context, client string) error {
 			if err != nil {
 				return err
 			}
-			if err := b.record(client, "", result); err != nil || isAtLimit() {
+			if err := b.recordResult(client, "", result); err != nil || isAtLimit() {
 				return err
 			}
 		}

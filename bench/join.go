@@ -123,7 +123,7 @@ func (b *benchmark) runImport(ctx context.Context, client string) error {
 		if after.ImportedTransferCount != float64(count) {
 			return fmt.Errorf("the new node has puddlewick_imported_transfers_total=%.0f, expected %d", after.ImportedTransferCount, count)
 		}
-		return b.record(client, "", importResult{count, 1e6 * (after.ImportSeconds - before.ImportSeconds) / float64(count),
+		return b.recordResult(client, "", importResult{count, 1e6 * (after.ImportSeconds - before.ImportSeconds) / float64(count),
 			1e6 * (after.CPUSeconds - before.CPUSeconds) / float64(count)})
 	})
 }

@@ -82,7 +82,7 @@ func newCommand() *cobra.Command {
 	b := &benchmark{sustainedRates: map[string]float64{}}
 	command := &cobra.Command{
 		Use: "bench", Short: "Measure four nodes with one core each, and check every result", Args: cobra.NoArgs, SilenceUsage: true,
-		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error { return b.runSuites(command.Context()) },
 	}
 	command.AddCommand(newLatencyCommand(), newSoakCommand())
 	flags := command.Flags()
@@ -117,7 +117,7 @@ func newCommand() *cobra.Command {
 	return command
 }
 
-func (b *benchmark) validate() (err error) {
+func (b *benchmark) validateOptions() (err error) {
 	suites := getSuites()
 	for _, name := range b.suiteNames {
 		if suites[name].run == nil {
@@ -138,8 +138,8 @@ func (b *benchmark) validate() (err error) {
 	return err
 }
 
-func (b *benchmark) run(ctx context.Context) error {
-	if err := b.validate(); err != nil {
+func (b *benchmark) runSuites(ctx context.Context) error {
+	if err := b.validateOptions(); err != nil {
 		return err
 	}
 	if err := errors.Join(b.layout.PinDriver(os.Getpid()), os.MkdirAll(b.outputDirectory, 0o755)); err != nil {
@@ -198,8 +198,8 @@ func (b *benchmark) startProfile() (stop func(), err error) {
 	}, pprof.StartCPUProfile(profile)
 }
 
-// record prints a checked result and appends it to results.jsonl.
-func (b *benchmark) record(client, label string, result fmt.Stringer) error {
+// recordResult prints a checked result and appends it to results.jsonl.
+func (b *benchmark) recordResult(client, label string, result fmt.Stringer) error {
 	if label == "" {
 		fmt.Printf("%s %s: %s\n", b.suiteName, client, result)
 	} else {

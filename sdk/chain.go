@@ -32,7 +32,7 @@ func AtPosition(position types.Position) ID { return ID(position.String()) }
 // AtRoot names a block by its root, or a state by its root.
 func AtRoot(root types.Root) ID { return ID(root.String()) }
 
-func (id ID) escape() string { return url.PathEscape(string(id)) }
+func (id ID) escapeForPath() string { return url.PathEscape(string(id)) }
 
 // MaxHeaderCount is the largest count of GetHeaders.
 const MaxHeaderCount = 1024
@@ -133,7 +133,7 @@ func (c *Client) GetHeader(ctx context.Context, block ID) (Header, error) {
 			Message   headerMessage                `json:"message"`
 			Signature ssz.JSON[types.BLSSignature] `json:"signature"`
 		} `json:"header"`
-	}](ctx, c, request{path: "/eth/v1/beacon/headers/" + block.escape()})
+	}](ctx, c, request{path: "/eth/v1/beacon/headers/" + block.escapeForPath()})
 	data := result.Data
 	signed := types.SignedBlockHeader{Header: data.Header.Message.getHeader(), Signature: data.Header.Signature.Value}
 	return Header{SignedBlockHeader: signed, Root: data.Root, Canonical: data.Canonical, Finalized: result.Finalized}, err
@@ -153,7 +153,7 @@ func (c *Client) GetHeaders(ctx context.Context, from types.Position, count int)
 
 // GetBlock returns a complete block.
 func (c *Client) GetBlock(ctx context.Context, block ID) (signed *types.SignedBlock, isFinalized bool, err error) {
-	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escape(), maxBlockBytes)
+	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escapeForPath(), maxBlockBytes)
 }
 
 // GetSegments returns the block of slot on the head's chain, as its segments in order. More can follow unless isClosed.
@@ -167,13 +167,13 @@ func (c *Client) GetSegments(ctx context.Context, slot uint64) (segments []types
 
 // GetBlockManifest returns a block without its transfers.
 func (c *Client) GetBlockManifest(ctx context.Context, block ID) (*types.BlockManifest, error) {
-	manifest, _, err := getSSZ[types.BlockManifest](ctx, c, "/puddlewick/v1/blocks/"+block.escape()+"/manifest", maxProofBytes)
+	manifest, _, err := getSSZ[types.BlockManifest](ctx, c, "/puddlewick/v1/blocks/"+block.escapeForPath()+"/manifest", maxProofBytes)
 	return manifest, err
 }
 
 // GetBlockPart returns the transfers of a block from index * types.TransfersPerPart on.
 func (c *Client) GetBlockPart(ctx context.Context, block ID, index uint64) (*types.BlockPart, error) {
-	part, _, err := getSSZ[types.BlockPart](ctx, c, fmt.Sprintf("/puddlewick/v1/blocks/%s/parts/%d", block.escape(), index), maxProofBytes)
+	part, _, err := getSSZ[types.BlockPart](ctx, c, fmt.Sprintf("/puddlewick/v1/blocks/%s/parts/%d", block.escapeForPath(), index), maxProofBytes)
 	return part, err
 }
 
@@ -181,13 +181,13 @@ func (c *Client) GetBlockPart(ctx context.Context, block ID, index uint64) (*typ
 func (c *Client) GetStateRoot(ctx context.Context, state ID) (root types.Root, isFinalized bool, err error) {
 	result, err := fetchEnvelope[struct {
 		Root types.Root `json:"root"`
-	}](ctx, c, request{path: "/eth/v1/beacon/states/" + state.escape() + "/root"})
+	}](ctx, c, request{path: "/eth/v1/beacon/states/" + state.escapeForPath() + "/root"})
 	return result.Data.Root, result.Finalized, err
 }
 
 // GetFinalityCheckpoints returns the justified and finalized checkpoints of Head or Finalized.
 func (c *Client) GetFinalityCheckpoints(ctx context.Context, state ID) (FinalityCheckpoints, error) {
-	return getData[FinalityCheckpoints](ctx, c, "/eth/v1/beacon/states/"+state.escape()+"/finality_checkpoints")
+	return getData[FinalityCheckpoints](ctx, c, "/eth/v1/beacon/states/"+state.escapeForPath()+"/finality_checkpoints")
 }
 
 // GetCheckpoint returns the checkpoint of epoch, or ErrNotFound until it is finalized.
@@ -208,12 +208,12 @@ func (c *Client) getCheckpoint(ctx context.Context, id string) (Checkpoint, erro
 
 // GetState returns the state of the head, the finalized block or one of the two latest epoch checkpoints.
 func (c *Client) GetState(ctx context.Context, state ID) (value *types.State, isFinalized bool, err error) {
-	return getSSZ[types.State](ctx, c, "/puddlewick/v1/states/"+state.escape(), maxSSZBytes)
+	return getSSZ[types.State](ctx, c, "/puddlewick/v1/states/"+state.escapeForPath(), maxSSZBytes)
 }
 
 // GetManifest returns a state without its validators and accounts.
 func (c *Client) GetManifest(ctx context.Context, state ID) (*types.StateManifest, error) {
-	manifest, _, err := getSSZ[types.StateManifest](ctx, c, "/puddlewick/v1/states/"+state.escape()+"/manifest", maxProofBytes)
+	manifest, _, err := getSSZ[types.StateManifest](ctx, c, "/puddlewick/v1/states/"+state.escapeForPath()+"/manifest", maxProofBytes)
 	return manifest, err
 }
 
@@ -222,7 +222,7 @@ const maxChunkBytes = 294_912
 
 // GetChunk returns the bytes of one chunk of a state (CHECKPOINT-CHUNK-1).
 func (c *Client) GetChunk(ctx context.Context, state ID, index uint64) ([]byte, error) {
-	chunk, _, err := c.getBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escape(), index), maxChunkBytes)
+	chunk, _, err := c.getBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escapeForPath(), index), maxChunkBytes)
 	return chunk, err
 }
 
@@ -279,6 +279,6 @@ func (c *Client) SubmitOperation(ctx context.Context, operation types.SignedOper
 
 // GetJSON returns the undecoded body of a JSON endpoint, such as /eth/v1/node/syncing.
 func (c *Client) GetJSON(ctx context.Context, path string) (json.RawMessage, error) {
-	response, err := c.fetch(ctx, request{path: path, accept: mediaTypeJSON}, maxJSONBytes)
+	response, err := c.fetchReply(ctx, request{path: path, accept: mediaTypeJSON}, maxJSONBytes)
 	return response.body, err
 }

@@ -201,8 +201,8 @@ type request struct {
 	body        []byte
 }
 
-// open sends a request and returns a response with a 2xx status, or an error.
-func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
+// openResponse sends a request and returns a response with a 2xx status, or an error.
+func (c *Client) openResponse(ctx context.Context, r request) (*http.Response, error) {
 	token := *c.token.Load()
 	response, err := c.sendRequest(ctx, r, token)
 	for _, suffix := range []string{"", nextTokenSuffix} {
@@ -309,7 +309,7 @@ func (l *boundedList[T]) UnmarshalJSON(encoded []byte) error {
 
 func fetchEnvelope[T any](ctx context.Context, c *Client, r request) (result envelope[T], err error) {
 	r.accept = mediaTypeJSON
-	response, err := c.fetch(ctx, r, maxJSONBytes)
+	response, err := c.fetchReply(ctx, r, maxJSONBytes)
 	if err == nil {
 		err = json.Unmarshal(response.body, &result)
 		if err != nil {
@@ -336,7 +336,7 @@ func (c *Client) GetBytes(ctx context.Context, path string) (body []byte, isFina
 }
 
 func (c *Client) getBytes(ctx context.Context, path string, maxBytes int64) (body []byte, isFinalized bool, err error) {
-	response, err := c.fetch(ctx, request{path: path, accept: mediaTypeSSZ}, maxBytes)
+	response, err := c.fetchReply(ctx, request{path: path, accept: mediaTypeSSZ}, maxBytes)
 	return response.body, response.header.Get("Puddlewick-Finalized") == "true", err
 }
 

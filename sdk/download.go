@@ -27,7 +27,7 @@ type reply struct {
 	body       []byte
 }
 
-func (c *Client) fetch(ctx context.Context, r request, maxBytes int64) (reply, error) {
+func (c *Client) fetchReply(ctx context.Context, r request, maxBytes int64) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxTimeoutCount*c.timeout)
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
@@ -81,7 +81,7 @@ func (c *Client) downloadReply(ctx context.Context, r request, maxBytes int64, o
 	defer cancel(nil)
 	timer := time.AfterFunc(c.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	response, err := c.open(ctx, r)
+	response, err := c.openResponse(ctx, r)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) { // Options.Transport may not report the cause.
 		err = &url.Error{Op: "fetch", URL: c.baseURL + r.path, Err: context.DeadlineExceeded}
 	}

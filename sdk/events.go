@@ -68,7 +68,8 @@ func (c *Client) SubscribeEvents(ctx context.Context, topics ...Topic) (*EventSt
 	ctx, cancel := context.WithCancelCause(ctx)
 	idleTimer := time.AfterFunc(c.timeout, func() { cancel(errStreamIdle) })
 	defer idleTimer.Stop()
-	response, err := c.open(ctx, request{path: "/eth/v1/events?" + query.Encode(), accept: "text/event-stream"}) //nolint:bodyclose // EventStream.Close closes it.
+	//nolint:bodyclose // EventStream.Close closes it.
+	response, err := c.openResponse(ctx, request{path: "/eth/v1/events?" + query.Encode(), accept: "text/event-stream"})
 	if err != nil {
 		cancel(err)
 		return nil, err

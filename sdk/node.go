@@ -105,7 +105,7 @@ func (c *Client) GetParticipation(ctx context.Context) (Participation, error) {
 
 // GetHealth returns the node's state. It needs no token.
 func (c *Client) GetHealth(ctx context.Context) (NodeState, error) {
-	response, err := c.fetch(ctx, request{path: "/eth/v1/node/health", accept: "*/*"}, maxErrorBytes)
+	response, err := c.fetchReply(ctx, request{path: "/eth/v1/node/health", accept: "*/*"}, maxErrorBytes)
 	if apiError, ok := errors.AsType[*Error](err); ok && apiError.StatusCode == http.StatusServiceUnavailable {
 		return NodeDiverged, nil
 	}
@@ -181,6 +181,6 @@ func (c *Client) GetPeerCount(ctx context.Context) (uint64, error) {
 
 // GetMetrics returns /metrics in Prometheus's text format.
 func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
-	response, err := c.fetch(ctx, request{path: "/metrics", accept: "text/plain"}, maxJSONBytes)
+	response, err := c.fetchReply(ctx, request{path: "/metrics", accept: "text/plain"}, maxJSONBytes)
 	return response.body, err
 }

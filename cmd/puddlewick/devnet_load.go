@@ -47,8 +47,8 @@ func newDemonstrationLoad(accountCount, memberCount uint64, rate float64) (*demo
 	return &demonstrationLoad{source: source}, nil
 }
 
-// run sends transfers until ctx ends or the load fails.
-func (l *demonstrationLoad) run(ctx context.Context, directory *devnetdir.Directory) {
+// runLoad sends transfers until ctx ends or the load fails.
+func (l *demonstrationLoad) runLoad(ctx context.Context, directory *devnetdir.Directory) {
 	if err := l.sendTransfers(ctx, directory); ctx.Err() == nil {
 		l.failure.Store(&err)
 	}

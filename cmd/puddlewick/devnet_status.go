@@ -68,7 +68,7 @@ func watchNetwork(command *cobra.Command, network *devnet.Network, demonstration
 	defer background.Wait()
 	defer cancel()
 	if demonstration != nil {
-		background.Go(func() { demonstration.run(ctx, network.GetDirectory()) })
+		background.Go(func() { demonstration.runLoad(ctx, network.GetDirectory()) })
 	}
 	var poller monitor.Monitor
 	defer poller.Close()
@@ -85,7 +85,7 @@ func watchNetwork(command *cobra.Command, network *devnet.Network, demonstration
 		if demonstration != nil {
 			summary += demonstration.getNotice()
 		}
-		display.show(status, summary)
+		display.showStatus(status, summary)
 		_ = sdk.Sleep(ctx, max(time.Second, time.Duration(len(status.Nodes))*pollTimePerNode)) // The next poll sees the interruption.
 	}
 }
@@ -97,7 +97,7 @@ type statusDisplay struct {
 	lastLineCount int
 }
 
-func (d *statusDisplay) show(status monitor.Status, summary string) {
+func (d *statusDisplay) showStatus(status monitor.Status, summary string) {
 	width, height, isTerminal := getTerminalSize(d.output)
 	if !isTerminal {
 		if summary != d.lastSummary {

@@ -64,7 +64,7 @@ func resolveOutputPath(path string) (string, error) {
 	return targetPath, nil
 }
 
-func (f *outputFile) commit() error {
+func (f *outputFile) commitContent() error {
 	if err := f.Flush(); err != nil || f.pending == nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (f *outputFile) commit() error {
 	return keys.SyncDirectory(filepath.Dir(f.pending.Name()))
 }
 
-func (f *outputFile) discard() {
+func (f *outputFile) discardContent() {
 	if f.pending != nil {
 		_ = f.pending.Cleanup() // At worst a temporary file remains.
 	}
@@ -86,11 +86,11 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if err != nil {
 		return err
 	}
-	defer output.discard()
+	defer output.discardContent()
 	if err := write(output); err != nil {
 		return err
 	}
-	return output.commit()
+	return output.commitContent()
 }
 
 // checkDistinctOutput refuses to replace an input or the outbox.

@@ -51,10 +51,10 @@ func renameResults(command *cobra.Command, path string) (backupPath string, err 
 	if err != nil {
 		return "", err
 	}
-	defer emptyOutput.discard()
+	defer emptyOutput.discardContent()
 	backupPath = path + ".previous-" + time.Now().UTC().Format("20060102T150405.000000000Z")
 	if err := os.Rename(path, backupPath); err != nil {
 		return "", err
 	}
-	return backupPath, emptyOutput.commit()
+	return backupPath, emptyOutput.commitContent()
 }

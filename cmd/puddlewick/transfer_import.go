@@ -184,7 +184,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		if err != nil {
 			return err
 		}
-		defer output.discard()
+		defer output.discardContent()
 	}
 	if len(batch.Payments) >= minLargeBatch {
 		setGCPercent(largeBatchGCPercent)
@@ -301,7 +301,7 @@ func (f *batchFlags) commitResults(output *outputFile, c *connection, batch *pay
 	if err := f.writeResults(output, c, batch, results); err != nil {
 		return err
 	}
-	return output.commit()
+	return output.commitContent()
 }
 
 func (f *batchFlags) writeResults(output io.Writer, c *connection, batch *paymentbatch.Batch, results iter.Seq2[int, outbox.Result]) error {

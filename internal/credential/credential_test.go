@@ -61,9 +61,9 @@ func TestCertificatesForOneHostHaveDistinctSubjects(t *testing.T) {
 	subjects := map[string]bool{}
 	for range 2 {
 		certificate, err := NewCertificate("a.example", time.Now().Add(time.Hour))
-		must(t, err)
+		requireNoError(t, err)
 		pair, err := tls.X509KeyPair(certificate.CertificatePEM, certificate.KeyPEM)
-		must(t, err)
+		requireNoError(t, err)
 		subjects[pair.Leaf.Subject.String()] = true
 	}
 	if len(subjects) != 2 {

@@ -16,7 +16,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-func must(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +26,7 @@ func must(t *testing.T, err error) {
 func readCredentials(t *testing.T, paths ...string) (all []types.SignedCredential) {
 	for _, path := range paths {
 		credentials, err := ReadFile(path)
-		must(t, err)
+		requireNoError(t, err)
 		all = append(all, credentials...)
 	}
 	return all
@@ -35,11 +35,11 @@ func readCredentials(t *testing.T, paths ...string) (all []types.SignedCredentia
 // writeMemberFiles returns a token's and a node credential's path, with a state in which issuer's key is registered.
 func writeMemberFiles(t *testing.T, issuer Issuer) ([]string, *types.StateCore) {
 	directory := t.TempDir()
-	must(t, os.Mkdir(filepath.Join(directory, "nodes"), 0o700))
-	must(t, issuer.WriteToken(filepath.Join(directory, "api.token")))
-	must(t, issuer.Install(filepath.Join(directory, "nodes", "node.credential"), types.RoleNode, [32]byte{7}))
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "nodes"), 0o700))
+	requireNoError(t, issuer.WriteToken(filepath.Join(directory, "api.token")))
+	requireNoError(t, issuer.Install(filepath.Join(directory, "nodes", "node.credential"), types.RoleNode, [32]byte{7}))
 	paths, err := FindFiles([]string{directory, filepath.Join(directory, "api.token")})
-	must(t, err)
+	requireNoError(t, err)
 	core := &types.StateCore{Members: make([]types.Member, issuer.Member+1)}
 	core.Members[issuer.Member].PublicKey = keys.GetPublicKey(issuer.Key)
 	return paths, core
@@ -51,7 +51,7 @@ func TestRenewReplacesEveryCredential(t *testing.T) {
 	previousToken := readCredentials(t, paths...)[0].Credential
 	issuer.ExpiryTime = 200
 	_, err := issuer.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	renewed := readCredentials(t, paths...)
 	token, node := renewed[0].Credential, renewed[1].Credential
 	if len(renewed) != 2 || token.ExpiryTime != 200 || token.Subject == previousToken.Subject || node.ExpiryTime != 200 || node.Subject != [32]byte{7} {
@@ -63,7 +63,7 @@ func TestRenewWithTheNextKeyKeepsWhatWorksNow(t *testing.T) {
 	current, next := newTestIssuer(1), newTestIssuer(2)
 	paths, core := writeMemberFiles(t, current)
 	writtenPaths, err := next.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	for index, path := range paths {
 		if !current.HasSigned(readCredentials(t, path)[0]) || !slices.ContainsFunc(readCredentials(t, writtenPaths[index]), next.HasSigned) {
 			t.Errorf("expected the current key's credential in %s, and the next key's in %s", path, writtenPaths[index])
@@ -77,8 +77,8 @@ func TestRenewChangesNothingIfAFileIsNotValid(t *testing.T) {
 	otherMember.Member = 2
 	for expected, author := range map[string]Issuer{"is revoked": issuer, "with a signature by": newTestIssuer(2), "member=2": otherMember} {
 		paths, core := writeMemberFiles(t, issuer)
-		must(t, os.Remove(paths[1]))
-		must(t, author.Install(paths[1], types.RoleNode, [32]byte{8}))
+		requireNoError(t, os.Remove(paths[1]))
+		requireNoError(t, author.Install(paths[1], types.RoleNode, [32]byte{8}))
 		before := readCredentials(t, paths...)
 		core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: before[1].Credential.Serial}}
 		_, err := issuer.Renew(paths, core)
@@ -91,8 +91,8 @@ func TestRenewChangesNothingIfAFileIsNotValid(t *testing.T) {
 // appendCredential adds a line to a node's credential file, as an operator does by hand.
 func appendCredential(t *testing.T, issuer Issuer, path string, serial uint64) {
 	content, err := os.ReadFile(path)
-	must(t, err)
-	must(t, os.WriteFile(path, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(issuer.Issue(types.RoleNode, [32]byte{7}, serial))), 0o600))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(issuer.Issue(types.RoleNode, [32]byte{7}, serial))), 0o600))
 }
 
 func TestRenewRefusesARevokedCredentialOnAnyLine(t *testing.T) {
@@ -142,7 +142,7 @@ func TestRenewalDuringARotationKeepsTheOrderOfLines(t *testing.T) {
 	current.ExpiryTime = 200
 	for _, issuer := range []Issuer{next, current} {
 		_, err := issuer.Renew(paths[1:], core)
-		must(t, err)
+		requireNoError(t, err)
 	}
 	lines := readCredentials(t, paths[1])
 	if len(lines) != 2 || !current.HasSigned(lines[0]) || lines[0].Credential.ExpiryTime != 200 || !next.HasSigned(lines[1]) {
@@ -153,11 +153,11 @@ func TestRenewalDuringARotationKeepsTheOrderOfLines(t *testing.T) {
 func TestRenewedTokenIsReadableOnlyByItsOwner(t *testing.T) {
 	issuer := newTestIssuer(1)
 	paths, core := writeMemberFiles(t, issuer)
-	must(t, os.Chmod(paths[0], 0o644))
+	requireNoError(t, os.Chmod(paths[0], 0o644))
 	_, err := issuer.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	info, err := os.Stat(paths[0])
-	must(t, err)
+	requireNoError(t, err)
 	if info.Mode().Perm() != 0o600 {
 		t.Errorf("mode=%04o, expected 0600", info.Mode().Perm())
 	}
@@ -169,9 +169,9 @@ func TestRenewWritesTheTargetOfASymbolicLink(t *testing.T) {
 	issuer.ExpiryTime = 200
 	for _, path := range paths {
 		linkPath := filepath.Join(t.TempDir(), "link")
-		must(t, os.Symlink(path, linkPath))
+		requireNoError(t, os.Symlink(path, linkPath))
 		_, err := issuer.Renew([]string{linkPath}, core)
-		must(t, err)
+		requireNoError(t, err)
 		_, err = os.Readlink(linkPath)
 		if expiryTime := readCredentials(t, path)[0].Credential.ExpiryTime; err != nil || expiryTime != 200 {
 			t.Errorf("%s: expiry_time=%d and readlink error=%v, expected 200 and a link", path, expiryTime, err)
@@ -182,10 +182,10 @@ func TestRenewWritesTheTargetOfASymbolicLink(t *testing.T) {
 func TestSuccessorTokenOverwritesNoLinkTarget(t *testing.T) {
 	paths, core := writeMemberFiles(t, newTestIssuer(1))
 	keyPath := filepath.Join(t.TempDir(), "member.key")
-	must(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
-	must(t, os.Symlink(keyPath, paths[0]+nextTokenSuffix))
+	requireNoError(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
+	requireNoError(t, os.Symlink(keyPath, paths[0]+nextTokenSuffix))
 	_, err := newTestIssuer(2).Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	if content, err := os.ReadFile(keyPath); err != nil || string(content) != "secret" {
 		t.Errorf("content=%.20q and error=%v, expected the link's target to be unchanged", content, err)
 	}
@@ -195,13 +195,13 @@ func TestRenewAcceptsASuccessorThatWasCopiedOverItsToken(t *testing.T) {
 	next := newTestIssuer(2)
 	paths, core := writeMemberFiles(t, newTestIssuer(1))
 	writtenPaths, err := next.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	successor, err := os.ReadFile(writtenPaths[0])
-	must(t, err)
-	must(t, os.WriteFile(paths[0], successor, 0o600))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(paths[0], successor, 0o600))
 	core.Members[next.Member].PublicKey = keys.GetPublicKey(next.Key)
 	_, err = next.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 }
 
 func TestSuccessorHasTheOwnerOfItsToken(t *testing.T) {
@@ -211,13 +211,13 @@ func TestSuccessorHasTheOwnerOfItsToken(t *testing.T) {
 	const tokenUID, directoryUID = 54320, 54321
 	paths, core := writeMemberFiles(t, newTestIssuer(1))
 	linkPath := filepath.Join(filepath.Dir(paths[1]), "link.token")
-	must(t, os.Symlink(paths[0], linkPath))
-	must(t, os.Chown(paths[0], tokenUID, -1))
-	must(t, os.Chown(filepath.Dir(linkPath), directoryUID, -1))
+	requireNoError(t, os.Symlink(paths[0], linkPath))
+	requireNoError(t, os.Chown(paths[0], tokenUID, -1))
+	requireNoError(t, os.Chown(filepath.Dir(linkPath), directoryUID, -1))
 	_, err := newTestIssuer(2).Renew([]string{linkPath}, core)
-	must(t, err)
+	requireNoError(t, err)
 	var status syscall.Stat_t
-	must(t, syscall.Stat(linkPath+nextTokenSuffix, &status))
+	requireNoError(t, syscall.Stat(linkPath+nextTokenSuffix, &status))
 	if status.Uid != tokenUID {
 		t.Errorf("successor uid=%d, expected the token's uid=%d", status.Uid, tokenUID)
 	}
@@ -226,7 +226,7 @@ func TestSuccessorHasTheOwnerOfItsToken(t *testing.T) {
 func TestSuccessorTakesNoSerialFromAnUnverifiedLine(t *testing.T) {
 	paths, core := writeMemberFiles(t, newTestIssuer(1))
 	unverified := newTestIssuer(3).Issue(types.RoleAPIToken, [32]byte{}, 77)
-	must(t, writeCredentials(paths[0], []types.SignedCredential{unverified, readCredentials(t, paths[0])[0]}))
+	requireNoError(t, writeCredentials(paths[0], []types.SignedCredential{unverified, readCredentials(t, paths[0])[0]}))
 	if writtenPaths, err := newTestIssuer(2).Renew(paths, core); err == nil {
 		t.Errorf("successor serial=%d, expected an error", readCredentials(t, writtenPaths[0])[0].Credential.Serial)
 	}

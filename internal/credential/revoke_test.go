@@ -15,10 +15,10 @@ func TestRevocationCoversPreparedRotation(t *testing.T) {
 	current, next := newTestIssuer(1), newTestIssuer(2)
 	paths, core := writeMemberFiles(t, current)
 	writtenPaths, err := next.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	for _, path := range paths {
 		serial, err := ReadSerialToRevoke(path, current.Member, current.GenesisRoot, core)
-		must(t, err)
+		requireNoError(t, err)
 		core.Revocations = append(core.Revocations, types.Revocation{Member: current.Member, Serial: serial})
 	}
 	for _, signed := range readCredentials(t, append(paths, writtenPaths...)...) {
@@ -44,7 +44,7 @@ func TestRevocationTakesNoSerialOfAnotherKeyFromAFile(t *testing.T) {
 			path := paths[target.pathIndex]
 			ownSerial := readCredentials(t, path)[0].Credential.Serial
 			content, _ := os.ReadFile(path + target.suffix) // A successor's file does not exist yet.
-			must(t, os.WriteFile(path+target.suffix, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line)), 0o600))
+			requireNoError(t, os.WriteFile(path+target.suffix, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line)), 0o600))
 			if serial, err := ReadSerialToRevoke(path, issuer.Member, issuer.GenesisRoot, core); err == nil && serial != ownSerial {
 				t.Errorf("%s in %s: serial=%d, expected %d or an error", name, path+target.suffix, serial, ownSerial)
 			}
@@ -57,16 +57,16 @@ func TestRevocationTakesNoSerialOfAnotherKeyFromAFile(t *testing.T) {
 func TestRevocationCoversEveryCredentialOfTheKey(t *testing.T) {
 	retired, current := newTestIssuer(1), newTestIssuer(2)
 	paths, core := writeMemberFiles(t, current)
-	must(t, os.Truncate(paths[1], 0))
+	requireNoError(t, os.Truncate(paths[1], 0))
 	appendCredential(t, retired, paths[1], 77)
 	appendCredential(t, current, paths[1], 78)
 	credentials := readCredentials(t, paths[1])
 	_, err := current.Renew(paths, core)
-	must(t, err)
+	requireNoError(t, err)
 	credentials = append(credentials, readCredentials(t, paths[1])...)
 
 	serial, err := ReadSerialToRevoke(paths[1], current.Member, current.GenesisRoot, core)
-	must(t, err)
+	requireNoError(t, err)
 	core.Revocations = []types.Revocation{{Member: current.Member, Serial: serial}}
 	for _, signed := range credentials {
 		if !credentialrules.IsRevoked(signed.Credential, core, current.GenesisRoot) {
@@ -85,7 +85,7 @@ func TestRevocationCoversEveryCredentialOfTheKey(t *testing.T) {
 func TestRevocationRefusesATokenWhoseSuccessorHasAnotherSerial(t *testing.T) {
 	current, next := newTestIssuer(1), newTestIssuer(2)
 	paths, core := writeMemberFiles(t, current)
-	must(t, next.WriteToken(paths[0]+nextTokenSuffix))
+	requireNoError(t, next.WriteToken(paths[0]+nextTokenSuffix))
 	if serial, err := ReadSerialToRevoke(paths[0], current.Member, current.GenesisRoot, core); err == nil {
 		t.Errorf("serial=%d, expected a refusal that lists both serials", serial)
 	}

@@ -35,7 +35,7 @@ func TestSearchFindsAPendingTransferOfAnyMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	search := func(clients ...*sdk.Client) card {
-		return searcher{ctx: t.Context(), config: network.Config, clients: clients, allClients: listClients(f.rankSearchNodes())}.search(transfer.ID().String())[0]
+		return searcher{ctx: t.Context(), config: network.Config, clients: clients, allClients: listClients(f.rankSearchNodes())}.findCards(transfer.ID().String())[0]
 	}
 	if result := search(f.nodes[sender].Client); !slices.Contains(result.Fields, field{Name: "Status", Value: "pending"}) {
 		t.Fatalf("the sender's node gives %+v, expected the status pending", result)
@@ -199,7 +199,7 @@ func TestUETRSearchSelectsASender(t *testing.T) {
 	searcher{ctx: t.Context(), findPayment: func(_ context.Context, _ sdk.UETR, sender *uint64) ([]outbox.Result, error) {
 		selected = *sender
 		return nil, ErrUnknownUETR
-	}}.search(sdk.NewUETR().String() + "  Sender 64")
+	}}.findCards(sdk.NewUETR().String() + "  Sender 64")
 	expectEqual(t, "sender", selected, 64)
 }
 

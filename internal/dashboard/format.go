@@ -18,8 +18,8 @@ func formatCount[T int | int64 | uint64](count T) string {
 	return message.NewPrinter(language.English).Sprintf("%d", count)
 }
 
-// pluralize returns the form of a regular noun that follows count.
-func pluralize[T int | int64 | uint64](count T, noun string) string {
+// formatCountWithNoun returns the form of a regular noun that follows count.
+func formatCountWithNoun[T int | int64 | uint64](count T, noun string) string {
 	if count == 1 {
 		return noun
 	}
@@ -27,7 +27,7 @@ func pluralize[T int | int64 | uint64](count T, noun string) string {
 }
 
 func formatQuantity[T int | uint64](count T, noun string) string {
-	return formatCount(count) + " " + pluralize(count, noun)
+	return formatCount(count) + " " + formatCountWithNoun(count, noun)
 }
 
 func formatDuration(duration time.Duration) string {

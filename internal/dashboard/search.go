@@ -52,8 +52,8 @@ type searcher struct {
 	pageNumber int
 }
 
-// search takes a number as both a slot and an account index, unless "slot" or "account" precedes it.
-func (s searcher) search(query string) []card {
+// findCards takes a number as both a slot and an account index, unless "slot" or "account" precedes it.
+func (s searcher) findCards(query string) []card {
 	query = normalizeQuery(query)
 	kind, number, isNumber := parseNumberQuery(query)
 	uetr, sender, isUETR := parseUETRQuery(query)

@@ -124,7 +124,7 @@ func (d *Dashboard) buildPage(ctx context.Context, parameters url.Values, now ti
 		ctx: ctx, config: d.network.Config, core: latest.core, clients: latest.searchClients, allClients: latest.allClients,
 		forkBlocks: latest.forkBlocks, timelineRoots: latest.timelineRoots, findPayment: d.findPayment, pageNumber: pageNumber,
 	}
-	result.Cards = s.search(result.Query)
+	result.Cards = s.findCards(result.Query)
 	for index, found := range result.Cards {
 		if found.canChange {
 			result.RefreshMs, result.Cards[index].Warning = searchRefreshMs, latest.searchWarning

@@ -104,7 +104,7 @@ func TestSearchAcceptsWhatThePagePrints(t *testing.T) {
 		abbreviateRoot(root): "Block at slot 1", "Block " + root.String(): "Block at slot 1", "0xffffffffff": "No result",
 		"UETR " + sdk.NewUETR().String(): "Payment", "uetr: " + strings.ToUpper(sdk.NewUETR().String()): "Payment",
 	} {
-		expectEqual(t, "the title for "+query, s.search(query)[0].Title, expected)
+		expectEqual(t, "the title for "+query, s.findCards(query)[0].Title, expected)
 	}
 }
 

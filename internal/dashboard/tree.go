@@ -128,7 +128,7 @@ func (t blockTree) getBranch(tip sdk.Header) branch {
 	return result
 }
 
-func (b branch) contains(known *block) bool {
+func (b branch) containsBlock(known *block) bool {
 	return b.roots[known.root]
 }
 
@@ -137,7 +137,7 @@ func (o *observation) copyForkBlocks() map[types.Root]block {
 	canonical, _ := o.getBranches()
 	forkBlocks := map[types.Root]block{}
 	for root, known := range o.tree {
-		if known.Position.GetSlot() >= canonical.firstKnownSlot && !canonical.contains(known) {
+		if known.Position.GetSlot() >= canonical.firstKnownSlot && !canonical.containsBlock(known) {
 			forkBlocks[root] = *known
 		}
 	}

@@ -86,7 +86,7 @@ func buildFinalityFigures(o *observation) []figure {
 	delay := figure{ID: "delay", Label: "Finality delay", Value: missingValue}
 	if o.finalized != nil {
 		slot.Value, slot.Detail = formatCount(o.finalized.FinalizedSlot), fmt.Sprintf("epoch %d", o.finalized.FinalizedEpoch)
-		delay.Value, delay.Unit, delay.Detail = formatCount(o.getDelaySlots()), pluralize(o.getDelaySlots(), "slot"), o.formatSlots(o.getDelaySlots())
+		delay.Value, delay.Unit, delay.Detail = formatCount(o.getDelaySlots()), formatCountWithNoun(o.getDelaySlots(), "slot"), o.formatSlots(o.getDelaySlots())
 		delay.Points = plotHistory(o.delayHistory, health.GetMaxFinalityDelaySlots(o.network.Config))
 	}
 	if o.head != nil {

@@ -65,7 +65,7 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			t.Ticks = append(t.Ticks, timelineTick{t.getX(slot), slot})
 		}
 		if whole := canonical.blocksBySlot[slot]; whole != nil && slot <= lastSlot {
-			t.Cells = append(t.Cells, t.newChainCell(o, whole, finalized.contains(whole.last)))
+			t.Cells = append(t.Cells, t.newChainCell(o, whole, finalized.containsBlock(whole.last)))
 			continue
 		}
 		cell := timelineCell{Class: "unknown", Title: fmt.Sprintf("Slot %d", slot), X: t.getX(slot), Y: chainY}
@@ -134,7 +134,7 @@ func (t *timeline) addForks(o *observation, canonical branch) {
 		return cmp.Or(first.Position.Compare(second.Position), slices.Compare(first.root[:], second.root[:]))
 	}) {
 		slot := known.Position.GetSlot()
-		if o.head == nil || slot < max(firstSlot, canonical.firstKnownSlot) || slot > lastSlot || canonical.contains(known) {
+		if o.head == nil || slot < max(firstSlot, canonical.firstKnownSlot) || slot > lastSlot || canonical.containsBlock(known) {
 			continue
 		}
 		lanes[known.root], laneTips = assignLane(laneTips, known)

@@ -56,7 +56,7 @@ func Create(ctx context.Context, path string, hosts []Host, basePort int, option
 			return nil, err
 		}
 	}
-	return directory, errors.Join(access.write(directory), os.Remove(filepath.Dir(directory.GetNodePath(0))))
+	return directory, errors.Join(access.writeFiles(directory), os.Remove(filepath.Dir(directory.GetNodePath(0))))
 }
 
 // apiAccess is what a tool needs to call any node: each member's token and each host's certificate.
@@ -65,7 +65,7 @@ type apiAccess struct {
 	certificatesPEM []byte
 }
 
-func (a apiAccess) write(directory *devnetdir.Directory) error {
+func (a apiAccess) writeFiles(directory *devnetdir.Directory) error {
 	if err := os.MkdirAll(filepath.Dir(directory.GetTokenPath(0)), 0o700); err != nil {
 		return err
 	}
@@ -98,5 +98,5 @@ func writeHost(directory *devnetdir.Directory, host string, certificate credenti
 			return err
 		}
 	}
-	return errors.Join(directory.Network.CopyTo(hostDirectory.GetNetworkPath()), access.write(hostDirectory), devnet.WriteManifest(hostDirectory))
+	return errors.Join(directory.Network.CopyTo(hostDirectory.GetNetworkPath()), access.writeFiles(hostDirectory), devnet.WriteManifest(hostDirectory))
 }

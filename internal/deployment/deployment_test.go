@@ -19,7 +19,7 @@ import (
 
 const sampleHosts = "- {host: a.example, site: east, nodes: 2}\n- {host: '2001:db8::1', nodes: 1}\n"
 
-func must(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -28,17 +28,17 @@ func must(t *testing.T, err error) {
 
 func TestHostDirectoryIsSelfContained(t *testing.T) {
 	hosts, err := parseHosts([]byte(sampleHosts))
-	must(t, err)
+	requireNoError(t, err)
 	options := devnet.NewOptions()
 	options.ValidatorCount, options.AccountCount, options.MemberCount = 3, 2, 2
 	directory, err := Create(t.Context(), t.TempDir(), hosts, 9000, options)
-	must(t, err)
+	requireNoError(t, err)
 	access, err := sdk.ReadOptions(directory.GetTokenPath(1), directory.GetAuthorityPath())
-	must(t, err)
+	requireNoError(t, err)
 	token, err := hex.DecodeString(access.Token)
-	must(t, err)
+	requireNoError(t, err)
 	credentials, err := credential.ReadFile(directory.GetTokenPath(1))
-	must(t, err)
+	requireNoError(t, err)
 	if signed := credentials[0]; !devnet.NewIssuer(directory, 1).HasSigned(signed) || signed.Credential.Subject != sha256.Sum256(token[len(token)-32:]) {
 		t.Errorf("API-AUTH-1: credential=%+v, expected member 1's signature of the secret's hash", signed.Credential)
 	}
@@ -46,19 +46,19 @@ func TestHostDirectoryIsSelfContained(t *testing.T) {
 	for index, expected := range []struct{ url, listenAddress string }{{"https://a.example:9002", "0.0.0.0"},
 		{"https://a.example:9005", "0.0.0.0"}, {"https://[2001:db8::1]:9002", "::"}} {
 		node, movedPath := directory.Nodes[index], filepath.Join(t.TempDir(), "moved")
-		must(t, os.CopyFS(movedPath, os.DirFS(GetHostPath(directory, node.Host))))
+		requireNoError(t, os.CopyFS(movedPath, os.DirFS(GetHostPath(directory, node.Host))))
 		moved, err := devnetdir.Open(movedPath)
-		must(t, err)
+		requireNoError(t, err)
 		config, err := nodeconfig.ReadNode(moved.GetNodePath(index))
-		must(t, err)
+		requireNoError(t, err)
 		if node.APIURL != expected.url || config.HTTPAddress != expected.listenAddress ||
 			config.AdvertiseAddress != node.Host || config.NetworkDirectory != moved.GetNetworkPath() {
 			t.Errorf("node=%+v with configuration=%+v, expected %+v and the moved network directory", node, config, expected)
 		}
 		pair, err := tls.LoadX509KeyPair(config.TLSCertificate, config.TLSKey)
-		must(t, err)
+		requireNoError(t, err)
 		_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: access.RootCAs, DNSName: node.Host})
-		must(t, err)
+		requireNoError(t, err)
 	}
 }
 

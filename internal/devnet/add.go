@@ -24,7 +24,7 @@ func (n *Network) AddNodes(ctx context.Context, count int) ([]Target, error) {
 
 // AddNodesWithBootLimit is AddNodes for nodes that know only the first bootNodeLimit of their boot nodes.
 func (n *Network) AddNodesWithBootLimit(ctx context.Context, count, bootNodeLimit int) (targets []Target, err error) {
-	err = n.update(func(directory *devnetdir.Directory) error {
+	err = n.updateDirectory(func(directory *devnetdir.Directory) error {
 		firstIndex := len(directory.Nodes)
 		if directory.IsDeployment {
 			return errors.New("nodes cannot be added to a deployment")
@@ -71,7 +71,7 @@ func chooseBootAddresses(directory *devnetdir.Directory, runningNodes []devnetdi
 
 // AddSigner writes the files of a signer beside a node that has none and returns it, ready for Start.
 func (n *Network) AddSigner(index int, groupID uint64, signingKey *bls.SecretKey) (Target, error) {
-	return Target{index, devnetdir.SignerProcess}, n.update(func(directory *devnetdir.Directory) error {
+	return Target{index, devnetdir.SignerProcess}, n.updateDirectory(func(directory *devnetdir.Directory) error {
 		if err := checkNodeWithoutSigner(directory, index); err != nil {
 			return err
 		}

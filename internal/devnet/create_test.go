@@ -23,14 +23,14 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 	options, runOptions := newStubOptions(t, "alpha", "beta")
 	directory := createNetwork(t, options, runOptions).GetDirectory()
 	genesis, origin, err := directory.Network.BuildGenesis()
-	must(t, err)
+	requireNoError(t, err)
 	checkCredential := func(role uint8, keyPath, credentialPath string, member uint64) {
 		key, err := keys.ReadEd25519File(keyPath)
-		must(t, err)
+		requireNoError(t, err)
 		credentials, err := keys.ReadCredentialFile(credentialPath)
-		must(t, err)
+		requireNoError(t, err)
 		holder := credential.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}
-		must(t, credential.Verify(credentials[0], holder, uint64(time.Now().UnixMilli()), &origin.State.Core, directory.GenesisRoot))
+		requireNoError(t, credential.Verify(credentials[0], holder, uint64(time.Now().UnixMilli()), &origin.State.Core, directory.GenesisRoot))
 		if credentials[0].Credential.Member != member {
 			t.Errorf("%s has member=%d, expected %d", credentialPath, credentials[0].Credential.Member, member)
 		}
@@ -38,14 +38,14 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 	var proofs []types.BLSSignature
 	for index, expectedSize := range []uint64{3, 3, 2, 2} {
 		node, err := nodeconfig.ReadNode(directory.GetNodePath(index))
-		must(t, err)
+		requireNoError(t, err)
 		signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(index), nodeconfig.SignerFileName))
-		must(t, err)
-		must(t, signer.Validate())
+		requireNoError(t, err)
+		requireNoError(t, signer.Validate())
 		checkCredential(types.RoleNode, node.NodeKey, node.Credential, uint64(index%3))
 		checkCredential(types.RoleSigner, signer.SignerKey, signer.Credential, uint64(index%3))
 		signingKey, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
-		must(t, err)
+		requireNoError(t, err)
 		if group := genesis.Groups[*signer.GroupID]; group.PublicKey != signingKey.PublicKey() || group.ValidatorCount != expectedSize {
 			t.Errorf("group %d=%+v, expected the keystore's key and %d validators", index, group, expectedSize)
 		}
@@ -54,12 +54,12 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 			t.Errorf("signer %d=%+v, expected 2 required clients, its own node first and a log outside its data", index, signer)
 		}
 		group, err := directory.Seed.DeriveGroup(index, int(expectedSize))
-		must(t, err)
+		requireNoError(t, err)
 		for _, key := range group.ValidatorKeys {
 			proofs = append(proofs, key.ProvePossession())
 		}
 	}
-	must(t, consensus.CheckGenesisKeys(genesis, proofs))
+	requireNoError(t, consensus.CheckGenesisKeys(genesis, proofs))
 	for index, account := range genesis.Accounts {
 		if account.PublicKey != ed25519.GetPublicKey(directory.Seed.DeriveAccountKey(uint64(index))) || account.Member != directory.GetAccountMember(uint64(index)) {
 			t.Errorf("account %d=%+v, expected the derived key and member", index, account)
@@ -80,7 +80,7 @@ func TestSignersListOwnNodesIfEveryStakedMemberHasAllClients(t *testing.T) {
 		}
 		for _, node := range directory.Nodes {
 			signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(node.Index), nodeconfig.SignerFileName))
-			must(t, err)
+			requireNoError(t, err)
 			hasForeignNode := slices.ContainsFunc(signer.Nodes, func(listed signerconfig.Node) bool { return members[listed.PublicKey] != node.Member })
 			if len(signer.Nodes) != test.expectedCount || hasForeignNode != (test.expectedCount == test.nodeCount) || signer.RequiredClients != 2 {
 				t.Errorf("%+v: signer=%d has node_count=%d has_foreign_node=%t required_clients=%d",
@@ -113,13 +113,13 @@ func TestCreateRefusesBadOptionsAndWritesNothing(t *testing.T) {
 func TestCreateLeavesAnotherDirectoryAlone(t *testing.T) {
 	options, runOptions := newStubOptions(t, "alpha")
 	path := t.TempDir()
-	must(t, os.Mkdir(filepath.Join(path, "nodes"), 0o755))
+	requireNoError(t, os.Mkdir(filepath.Join(path, "nodes"), 0o755))
 	_, createErr := Create(t.Context(), path, options, runOptions)
 	if createErr == nil {
 		t.Fatal("Create succeeded, expected it to refuse a directory that is not empty")
 	}
 	_, err := os.Stat(filepath.Join(path, "nodes"))
-	must(t, err)
+	requireNoError(t, err)
 }
 
 func TestConcurrentDevnetsGetDisjointPorts(t *testing.T) {
@@ -162,7 +162,7 @@ func TestBootNodesCoverEveryClient(t *testing.T) {
 func TestResourceCheck(t *testing.T) {
 	directory := &devnetdir.Directory{Manifest: devnetdir.Manifest{AccountCount: 100_000, ValidatorCount: 20_000, Nodes: make([]devnetdir.Node, 600)}}
 	config := NewOptions().GetConfig()
-	must(t, checkResources(directory, config, 600, resources{32, 120 << 30}))
+	requireNoError(t, checkResources(directory, config, 600, resources{32, 120 << 30}))
 	for expected, machine := range map[string]resources{"MiB of memory": {32, 16 << 30}, "cores": {2, 120 << 30}} {
 		if err := checkResources(directory, config, 600, machine); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("machine=%+v: error=%v, expected one about %q", machine, err, expected)

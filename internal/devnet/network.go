@@ -62,9 +62,9 @@ func Open(path string, options RunOptions) (*Network, error) {
 // Refresh. The caller must not modify it.
 func (n *Network) GetDirectory() *devnetdir.Directory { return n.directory.Load() }
 
-// update applies change to the current manifest under the directory's lock, records the pids of the
+// updateDirectory applies change to the current manifest under the directory's lock, records the pids of the
 // running processes, and saves it if it differs. If change fails, only the pids are saved.
-func (n *Network) update(change func(*devnetdir.Directory) error) error {
+func (n *Network) updateDirectory(change func(*devnetdir.Directory) error) error {
 	path := n.GetDirectory().Path
 	lock := flock.New(filepath.Join(path, "devnet.lock"))
 	if err := lock.Lock(); err != nil {
@@ -112,12 +112,12 @@ func recordPIDs(directory *devnetdir.Directory) error {
 
 // Refresh reads what other programs changed, and removes the pids of exited processes from the manifest.
 func (n *Network) Refresh() error {
-	return n.update(func(*devnetdir.Directory) error { return nil })
+	return n.updateDirectory(func(*devnetdir.Directory) error { return nil })
 }
 
 // SetDirectories moves where later starts keep data and logs. An empty path changes nothing.
 func (n *Network) SetDirectories(dataDirectory, logDirectory string) error {
-	return n.update(func(directory *devnetdir.Directory) (err error) {
+	return n.updateDirectory(func(directory *devnetdir.Directory) (err error) {
 		if dataDirectory != "" {
 			directory.DataDirectory, err = filepath.Abs(dataDirectory)
 		}

@@ -93,7 +93,7 @@ func hasAnySignature(directory *devnetdir.Directory) bool {
 // Start starts the targets that are not running, and returns without waiting for them. nodeFlags
 // are added to each node's command line for this start.
 func (n *Network) Start(targets []Target, nodeFlags ...string) error {
-	return n.update(func(directory *devnetdir.Directory) error {
+	return n.updateDirectory(func(directory *devnetdir.Directory) error {
 		if err := os.MkdirAll(directory.GetLogDirectory(), 0o755); err != nil {
 			return err
 		}

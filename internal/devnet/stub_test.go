@@ -65,7 +65,7 @@ func runStub(name string) error {
 	return nil
 }
 
-func must(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -74,11 +74,11 @@ func must(t *testing.T, err error) {
 
 func newStubOptions(t *testing.T, clients ...string) (Options, RunOptions) {
 	executable, err := os.Executable()
-	must(t, err)
+	requireNoError(t, err)
 	runOptions := RunOptions{BinDirectory: t.TempDir(), SkipResourceCheck: true}
 	for _, name := range stubPrograms {
-		must(t, os.Symlink(executable, filepath.Join(runOptions.BinDirectory, name)))
-		must(t, os.Symlink(executable, filepath.Join(runOptions.BinDirectory, name+"-faults")))
+		requireNoError(t, os.Symlink(executable, filepath.Join(runOptions.BinDirectory, name)))
+		requireNoError(t, os.Symlink(executable, filepath.Join(runOptions.BinDirectory, name+"-faults")))
 	}
 	options := NewOptions()
 	options.NodeCount, options.ValidatorCount, options.AccountCount, options.MemberCount = 4, 10, 7, 3
@@ -88,14 +88,14 @@ func newStubOptions(t *testing.T, clients ...string) (Options, RunOptions) {
 
 func createNetwork(t *testing.T, options Options, runOptions RunOptions) *Network {
 	network, err := Create(t.Context(), filepath.Join(t.TempDir(), "net"), options, runOptions)
-	must(t, err)
-	t.Cleanup(func() { must(t, network.StopAll()) })
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, network.StopAll()) })
 	return network
 }
 
 // readSavedNodes returns the nodes as an outside script sees them.
 func readSavedNodes(t *testing.T, network *Network) []devnetdir.Node {
 	directory, err := devnetdir.Open(network.GetDirectory().Path)
-	must(t, err)
+	requireNoError(t, err)
 	return directory.Nodes
 }

@@ -18,7 +18,7 @@ import (
 
 const testSeed devnetdir.Seed = "not the default"
 
-func must(t testing.TB, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +27,7 @@ func must(t testing.TB, err error) {
 
 func newValidators(t testing.TB, seed devnetdir.Seed, index int) []types.NewValidator {
 	group, err := seed.DeriveGroup(index, 2)
-	must(t, err)
+	requireNoError(t, err)
 	return ProveValidators(group, 32)
 }
 
@@ -39,7 +39,7 @@ func newContribution(t testing.TB, index int, name string) *Contribution {
 			PeerAddress: fmt.Sprintf("n%d.example:9000", index), DirectAddress: fmt.Sprintf("n%d.example:9001", index),
 		}},
 	}
-	must(t, contribution.Sign(testSeed.DeriveMemberKey(uint64(index))))
+	requireNoError(t, contribution.Sign(testSeed.DeriveMemberKey(uint64(index))))
 	return contribution
 }
 
@@ -57,9 +57,9 @@ func newParameters(version uint64) types.Genesis {
 
 func writeNetwork(t *testing.T, contributions ...*Contribution) *networkdir.Network {
 	assembly, err := Assemble(newParameters(types.LatestVersion), contributions)
-	must(t, err)
+	requireNoError(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
-	must(t, err)
+	requireNoError(t, err)
 	return network
 }
 
@@ -77,8 +77,8 @@ func TestAssemblyIgnoresTheOrderOfContributions(t *testing.T) {
 		t.Fatalf("roots=%s and %s, expected one root of a real network", network.GenesisRoot, other.GenesisRoot)
 	}
 	assembly, err := Verify(network)
-	must(t, err)
-	must(t, assembly.CheckIncluded(birch))
+	requireNoError(t, err)
+	requireNoError(t, assembly.CheckIncluded(birch))
 	expectError(t, assembly.CheckIncluded(newContribution(t, 1, "Renamed")), "lacks this contribution")
 	if summary := assembly.Summarize(); summary.TotalStake != 128 || summary.Members[1].Name != "Birch" || summary.Members[1].FirstAccount != 1 {
 		t.Errorf("summary=%+v, expected Birch as member 1 with account 1", summary)
@@ -88,11 +88,11 @@ func TestAssemblyIgnoresTheOrderOfContributions(t *testing.T) {
 func TestVerifyAcceptsEachProtocolVersion(t *testing.T) {
 	for _, version := range []uint64{types.Version1, types.Version2, types.Version3} {
 		assembly, err := Assemble(newParameters(version), []*Contribution{newContribution(t, 0, "Alder")})
-		must(t, err)
+		requireNoError(t, err)
 		network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
-		must(t, err)
+		requireNoError(t, err)
 		verified, err := Verify(network)
-		must(t, err)
+		requireNoError(t, err)
 		if actual := verified.Genesis.GetProtocolVersion(); actual != version {
 			t.Errorf("protocol version=%d, expected %d", actual, version)
 		}
@@ -104,9 +104,9 @@ func TestVerifyRefusesANewNetworkOfVersion1(t *testing.T) {
 	parameters := newParameters(types.Version1)
 	parameters.Config.GenesisTime = uint64(time.Now().Add(time.Hour).Unix())
 	assembly, err := Assemble(parameters, []*Contribution{newContribution(t, 0, "Alder")})
-	must(t, err)
+	requireNoError(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
-	must(t, err)
+	requireNoError(t, err)
 	if _, err := Verify(network); err == nil || !strings.Contains(err.Error(), "protocol_version=1") {
 		t.Errorf("error=%v, expected a refusal of protocol_version=1", err)
 	}
@@ -134,7 +134,7 @@ func TestAssembleRefusesBadContributions(t *testing.T) {
 		{"name=alder", func(c, _ *Contribution) { c.Name = "ALDER" }},
 		{"address=n0.example:9000", func(c, other *Contribution) { c.Nodes[0].DirectAddress = other.Nodes[0].PeerAddress }},
 		{"GEN-SUPPLY-1", func(c, _ *Contribution) { c.Accounts[0].Balance = 1<<64 - 1 }},
-		{"devnet key", func(c, _ *Contribution) { must(t, c.Sign(devnetdir.DefaultSeed.DeriveMemberKey(39))) }},
+		{"devnet key", func(c, _ *Contribution) { requireNoError(t, c.Sign(devnetdir.DefaultSeed.DeriveMemberKey(39))) }},
 		{"weak key", func(c, _ *Contribution) { c.PublicKey = types.EdKey{} }},
 		{"weak key", func(c, _ *Contribution) { c.Nodes[0].PublicKey = types.EdKey{1} }},
 		{"weak key", func(c, _ *Contribution) { c.Accounts[0].PublicKey = types.EdKey{2} }}, // It does not decode.
@@ -153,17 +153,17 @@ func TestAssembleRefusesBadContributions(t *testing.T) {
 func TestVerifyDetectsAnAssemblerWhoAddsMoney(t *testing.T) {
 	network := writeNetwork(t, newContribution(t, 0, "Alder"))
 	genesis, err := network.ReadGenesis()
-	must(t, err)
+	requireNoError(t, err)
 	genesis.Accounts[0].Balance++
 	network, err = networkdir.Create(network.Path, genesis, nil)
-	must(t, err)
+	requireNoError(t, err)
 	_, err = Verify(network)
 	expectError(t, err, "differs from the genesis")
 
 	path := filepath.Join(network.Path, contributionsDirectoryName, "000.json")
 	content, err := os.ReadFile(path)
-	must(t, err)
-	must(t, os.WriteFile(path, bytes.Replace(content, []byte(`"100"`), []byte(`"101"`), 1), 0o644))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"100"`), []byte(`"101"`), 1), 0o644))
 	_, err = Verify(network)
 	expectError(t, err, "signature does not verify")
 }
@@ -174,7 +174,7 @@ func TestCheckWithClientComparesThePrintedRoot(t *testing.T) {
 
 func FuzzParseContribution(f *testing.F) {
 	encoded, err := json.Marshal(newContribution(f, 0, "Alder"))
-	must(f, err)
+	requireNoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if contribution, err := parseContribution(content); err == nil {

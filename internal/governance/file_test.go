@@ -27,7 +27,7 @@ func newTestChain() testChain {
 	return testChain{network, network.GetFinalizedChain()[0].State}
 }
 
-func must(t testing.TB, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -43,11 +43,11 @@ func expectError(t *testing.T, err error, expected string) {
 
 func (c testChain) draftFile(t testing.TB, payload types.Payload, expirySlot uint64, approvers ...uint64) *File {
 	file, err := NewFile(c.GenesisRoot, &c.state.Core, payload, 2, expirySlot)
-	must(t, err)
+	requireNoError(t, err)
 	for _, member := range approvers {
 		key, err := c.GetKey(0, c.state.Core.Members[member].PublicKey)
-		must(t, err)
-		must(t, file.Approve(member, key))
+		requireNoError(t, err)
+		requireNoError(t, file.Approve(member, key))
 	}
 	return file
 }
@@ -55,18 +55,18 @@ func (c testChain) draftFile(t testing.TB, payload types.Payload, expirySlot uin
 func TestApprovalsCollectedSeparatelyPassTheTransition(t *testing.T) {
 	chain, payload, path := newTestChain(), types.Issue{Account: 1, Amount: 5}, filepath.Join(t.TempDir(), "issue.json")
 	for _, member := range []uint64{3, 0, 3} {
-		must(t, chain.draftFile(t, payload, 9, member).Write(path))
+		requireNoError(t, chain.draftFile(t, payload, 9, member).Write(path))
 	}
 	file, err := ReadFile(path, chain.GenesisRoot)
-	must(t, err)
-	must(t, file.Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(1)))
+	requireNoError(t, err)
+	requireNoError(t, file.Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(1)))
 	_, err = file.SelectApprovals(&chain.state.Core)
 	expectError(t, err, "approval count=2, expected 3; members [1]")
 
-	must(t, file.Merge(chain.draftFile(t, payload, 9, 2)))
+	requireNoError(t, file.Merge(chain.draftFile(t, payload, 9, 2)))
 	signed, err := file.SelectApprovals(&chain.state.Core)
-	must(t, err)
-	must(t, transition.CheckPooledOperation(chain.Chain, chain.state, 1, signed))
+	requireNoError(t, err)
+	requireNoError(t, transition.CheckPooledOperation(chain.Chain, chain.state, 1, signed))
 
 	other := chain.draftFile(t, types.Issue{Account: 1, Amount: 6}, 9, 1)
 	expectError(t, file.Merge(other), "operation root=")
@@ -75,12 +75,12 @@ func TestApprovalsCollectedSeparatelyPassTheTransition(t *testing.T) {
 
 func TestApprovalByAnotherKeyDoesNotReplaceTheMembers(t *testing.T) {
 	chain, path := newTestChain(), filepath.Join(t.TempDir(), "issue.json")
-	must(t, chain.draftFile(t, types.Issue{}, 9, 0, 1, 2).Write(path))
+	requireNoError(t, chain.draftFile(t, types.Issue{}, 9, 0, 1, 2).Write(path))
 	mistyped := chain.draftFile(t, types.Issue{}, 9)
-	must(t, mistyped.Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(3)))
-	must(t, mistyped.Write(path))
+	requireNoError(t, mistyped.Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(3)))
+	requireNoError(t, mistyped.Write(path))
 	file, err := ReadFile(path, chain.GenesisRoot)
-	must(t, err)
+	requireNoError(t, err)
 	signed, err := file.SelectApprovals(&chain.state.Core)
 	if err != nil || len(signed.Approvals) != 3 {
 		t.Errorf("approval count=%d and error=%v, expected the 3 by the members' keys", len(signed.Approvals), err)
@@ -91,7 +91,7 @@ func TestApprovalByAnotherKeyIsNotShownAsTheMembers(t *testing.T) {
 	chain := newTestChain()
 	file := chain.draftFile(t, types.Issue{}, 9, 2)
 	for _, member := range []uint64{1, 9} {
-		must(t, file.Approve(member, devnetdir.DefaultSeed.DeriveMemberKey(3)))
+		requireNoError(t, file.Approve(member, devnetdir.DefaultSeed.DeriveMemberKey(3)))
 	}
 	description, err := file.Describe(chain.Config, &chain.state.Core, AccountList(chain.state.Accounts))
 	if err != nil || !slices.Equal(description.ApprovedBy, []uint64{2}) || !slices.Equal(description.UnverifiedMembers, []uint64{1, 9}) {
@@ -140,7 +140,7 @@ func TestEveryKindIsDescribed(t *testing.T) {
 
 func TestDevelopmentKeyIsRefusedOnlyOnARealNetwork(t *testing.T) {
 	file := newTestChain().draftFile(t, types.RotateMemberKey{PublicKey: ed25519.GetPublicKey(devnetdir.DefaultSeed.DeriveMemberKey(0))}, 9)
-	must(t, file.CheckKeys(types.Config{IsDevelopment: true}))
+	requireNoError(t, file.CheckKeys(types.Config{IsDevelopment: true}))
 	expectError(t, file.CheckKeys(types.Config{}), "devnet key")
 }
 
@@ -165,7 +165,7 @@ func TestImpossibleDraftIsRefused(t *testing.T) {
 		}
 		return file.CheckDraft(chain.Chain, head, &types.StateManifest{Core: chain.state.Core, AccountCount: sdktest.AccountCount - 1})
 	}
-	must(t, checkDraft(types.Redeem{Account: 1, Amount: sdktest.InitialBalance}))
+	requireNoError(t, checkDraft(types.Redeem{Account: 1, Amount: sdktest.InitialBalance}))
 	for expected, payload := range map[string]types.Payload{
 		"unknown_account":    types.Issue{Account: 999, Amount: 1},
 		"not finalized":      types.Issue{Account: sdktest.AccountCount - 1, Amount: 1},
@@ -183,13 +183,13 @@ func TestVersion2ApprovalsNeedTwoThirdsOfTheStake(t *testing.T) {
 	file := chain.draftFile(t, types.Issue{}, 9, 0, 1, 2)
 	core := types.StateCore{Members: chain.state.Core.Members, Sets: types.Sets{Active: []types.SetEntry{{Member: 0, Stake: 20}, {Member: 3, Stake: 11}}}}
 	_, err := file.SelectApprovals(&core)
-	must(t, err)
+	requireNoError(t, err)
 	core.Shape, core.UpgradeVersion = types.ExtendedShape, types.Version2
 	_, err = file.SelectApprovals(&core)
 	expectError(t, err, "stake=20, expected two thirds of 31")
 	core.Sets.Active[1].Stake = 10
 	_, err = file.SelectApprovals(&core)
-	must(t, err)
+	requireNoError(t, err)
 }
 
 func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
@@ -198,7 +198,7 @@ func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
 	contribution := &genesis.Contribution{PublicKey: types.EdKey{1}}
 	for index := range 2 {
 		group, err := devnetdir.DefaultSeed.DeriveGroup(index, 1)
-		must(t, err)
+		requireNoError(t, err)
 		contribution.Nodes = append(contribution.Nodes, genesis.Node{Validators: genesis.ProveValidators(group, 32)})
 	}
 	core.Groups = []types.Group{{PublicKey: contribution.Nodes[0].Validators[0].PublicKey}}

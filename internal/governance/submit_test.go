@@ -63,7 +63,7 @@ func TestSubmitResubmitsAfterAReorg(t *testing.T) {
 			chain.Advance()
 		}
 	})
-	must(t, err)
+	requireNoError(t, err)
 	if blocks := chain.GetFinalizedChain(); !result.Finalized || result.BlockRoot != blocks[2].Block.Root() || len(blocks[2].Block.Body.Operations) != 1 {
 		t.Errorf("result=%+v, expected the finalized block after the reorg", result)
 	}
@@ -85,7 +85,7 @@ func TestSubmitReturnsTheIndicesOfOpenedAccounts(t *testing.T) {
 		chain.ApplyOperation(3, payload)
 		chain.Advance()
 	})
-	must(t, err)
+	requireNoError(t, err)
 	if expected := []OpenedAccount{{sdktest.AccountCount + 2, key}, {sdktest.AccountCount + 3, key}}; !slices.Equal(result.OpenedAccounts, expected) {
 		t.Errorf("opened accounts=%v, expected %v", result.OpenedAccounts, expected)
 	}
@@ -197,9 +197,9 @@ func TestRotationNeedsSignatureByNewKey(t *testing.T) {
 	file := chain.draftFile(t, payload, builder.NewOperation(chain.state, 0, payload).ExpirySlot, 0, 1, 2)
 	_, err := chain.submitFile(t, file, sdk.Head, func(int) { t.Error("submitted a rotation to a key that nobody has shown to hold") })
 	expectError(t, err, "has not signed")
-	must(t, file.Approve(payload.Member, nextKey))
+	requireNoError(t, file.Approve(payload.Member, nextKey))
 	_, err = chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, payload) })
-	must(t, err)
+	requireNoError(t, err)
 }
 
 func TestFailedRequestDoesNotHideARefusal(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 func TestAddNodesAfterAnInterruptedCall(t *testing.T) {
 	alder, options := createMember(t, "alder", "heron"), newNodeOptions("coot", "alder.example", 9003)
 	unlisted, err := generateNode(alder.GetNodePath(1), options.Specs[0], options)
-	must(t, err)
-	must(t, alder.AddNodes(options))
+	requireNoError(t, err)
+	requireNoError(t, alder.AddNodes(options))
 	key, err := keys.ReadEd25519File(filepath.Join(alder.GetNodePath(1), nodeconfig.NodeKeyFileName))
-	must(t, err)
+	requireNoError(t, err)
 	if keys.GetPublicKey(key) != alder.Contribution.Nodes[1].PublicKey {
 		t.Error("node.key differs from the contribution's key, expected the same key")
 	}
@@ -33,13 +33,13 @@ func TestAddNodesAfterAnInterruptedCall(t *testing.T) {
 func TestAddNodesMovesNoNodeThatIsInUse(t *testing.T) {
 	alder, options := createMember(t, "alder", "heron"), newNodeOptions("coot", "alder.example", 9003)
 	stale, err := Open(alder.Path)
-	must(t, err)
-	must(t, alder.AddNodes(options))
+	requireNoError(t, err)
+	requireNoError(t, alder.AddNodes(options))
 	if err := stale.AddNodes(options); err == nil || !strings.Contains(err.Error(), "another command") {
 		t.Errorf("error=%v, expected a refusal after a concurrent call", err)
 	}
-	must(t, stale.writeContribution())
-	must(t, os.WriteFile(filepath.Join(alder.GetNodePath(1), nodeconfig.NodeFileName), nil, 0o600))
+	requireNoError(t, stale.writeContribution())
+	requireNoError(t, os.WriteFile(filepath.Join(alder.GetNodePath(1), nodeconfig.NodeFileName), nil, 0o600))
 	if err := stale.AddNodes(options); err == nil || !strings.Contains(err.Error(), "restore") {
 		t.Errorf("error=%v, expected a refusal for a configured node that the contribution lacks", err)
 	}

@@ -14,9 +14,9 @@ func TestCreateCopiesExistingKeysAfterCheckingThem(t *testing.T) {
 	root := t.TempDir()
 	memberPath, accountPath, path := filepath.Join(root, "member.key"), filepath.Join(root, "account.key"), filepath.Join(root, "alder")
 	memberKey, err := GenerateKeyFile(memberPath)
-	must(t, err)
+	requireNoError(t, err)
 	accountKey, err := GenerateKeyFile(accountPath)
-	must(t, err)
+	requireNoError(t, err)
 	options := Options{Name: "alder", AccountCount: 3, MemberKeyPath: memberPath, Nodes: newNodeOptions("heron", "alder.example", 9000)}
 	for invalidPath, expected := range map[string]string{memberPath: "expected a different key", accountPath + ".missing": "no such file"} {
 		options.AccountKeyPaths = []string{accountPath, invalidPath}
@@ -27,12 +27,12 @@ func TestCreateCopiesExistingKeysAfterCheckingThem(t *testing.T) {
 
 	options.AccountKeyPaths = []string{accountPath}
 	_, err = Create(path, options)
-	must(t, err)
-	must(t, os.Remove(memberPath))
+	requireNoError(t, err)
+	requireNoError(t, os.Remove(memberPath))
 	directory, err := Open(path)
-	must(t, err)
+	requireNoError(t, err)
 	copied, err := keys.ReadEd25519File(directory.GetAccountKeyPath(0))
-	must(t, err)
+	requireNoError(t, err)
 	contribution := directory.Contribution
 	if contribution.PublicKey != keys.GetPublicKey(memberKey) || len(contribution.Accounts) != 1 ||
 		contribution.Accounts[0].PublicKey != keys.GetPublicKey(accountKey) || !copied.Equal(accountKey) {

@@ -19,7 +19,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-func must(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func newConfigureOptions(network *networkdir.Network, core *types.StateCore, day
 
 func createMember(t *testing.T, name, client string) *Directory {
 	directory, err := Create(filepath.Join(t.TempDir(), name), Options{Name: name, AccountCount: 1, Nodes: newNodeOptions(client, name+".example", 9000)})
-	must(t, err)
+	requireNoError(t, err)
 	return directory
 }
 
@@ -48,52 +48,53 @@ func assembleNetwork(t *testing.T, members ...*Directory) (*networkdir.Network, 
 		paths = append(paths, member.GetContributionPath())
 	}
 	contributions, err := genesis.ReadContributions(paths)
-	must(t, err)
+	requireNoError(t, err)
 	config, _ := types.LoadPreset("small")
 	config.Currency = [3]byte{'E', 'U', 'R'}
 	parameters := types.Genesis{Config: config}
 	parameters.SetProtocolVersion(types.LatestVersion)
 	assembly, err := genesis.Assemble(parameters, contributions)
-	must(t, err)
+	requireNoError(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
-	must(t, err)
+	requireNoError(t, err)
 	_, origin, err := network.BuildGenesis()
-	must(t, err)
+	requireNoError(t, err)
 	return network, &origin.State.Core
 }
 
 func TestConfigureWritesARunnableNode(t *testing.T) {
 	alder, birch := createMember(t, "alder", "heron"), createMember(t, "birch", "coot")
 	network, core := assembleNetwork(t, alder, birch)
-	must(t, birch.AddNodes(newNodeOptions("teal", "birch.example", 9003)))
+	requireNoError(t, birch.AddNodes(newNodeOptions("teal", "birch.example", 9003)))
 	configuration, err := birch.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	if configuration.Member != 1 || *configuration.Nodes[0].GroupID != 1 || !configuration.Nodes[1].IsGroupUnregistered {
 		t.Fatalf("configuration=%+v, expected member 1 with group 1 and an unregistered group", configuration)
 	}
 	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
-	must(t, err)
-	must(t, signer.Validate())
-	must(t, signer.CheckTrust(false))
+	requireNoError(t, err)
+	requireNoError(t, signer.Validate())
+	requireNoError(t, signer.CheckTrust(false))
 	if len(signer.Nodes) != 2 || signer.Nodes[0].Client != "coot" || signer.Nodes[1].Client != "teal" {
 		t.Errorf("nodes=%+v, expected its own node and its member's other node", signer.Nodes)
 	}
 	signingKey, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
-	must(t, err)
+	requireNoError(t, err)
 	if signingKey.PublicKey() != core.Groups[1].PublicKey {
 		t.Error("the keystore does not hold the key of group 1")
 	}
 	signerKey, err := keys.ReadEd25519File(signer.SignerKey)
-	must(t, err)
+	requireNoError(t, err)
 	credentials, err := keys.ReadCredentialFile(signer.Credential)
-	must(t, err)
-	must(t, credential.Verify(credentials[0], credential.Holder{Role: types.RoleSigner, Subject: ed25519.GetPublicKey(signerKey)}, 0, core, network.GenesisRoot))
+	requireNoError(t, err)
+	requireNoError(t, credential.Verify(credentials[0],
+		credential.Holder{Role: types.RoleSigner, Subject: ed25519.GetPublicKey(signerKey)}, 0, core, network.GenesisRoot))
 
 	// A second run keeps the operator's edits and the credentials, whose serials were noted.
 	nodeFile := filepath.Join(birch.GetNodePath(0), nodeconfig.NodeFileName)
-	must(t, os.WriteFile(nodeFile, []byte("edited"), 0o644))
+	requireNoError(t, os.WriteFile(nodeFile, []byte("edited"), 0o644))
 	_, err = birch.Configure(newConfigureOptions(network, core, 1))
-	must(t, err)
+	requireNoError(t, err)
 	content, _ := os.ReadFile(nodeFile)
 	if later, _ := keys.ReadCredentialFile(signer.Credential); string(content) != "edited" || len(later) != 1 || later[0] != credentials[0] {
 		t.Errorf("node.yaml=%q and credentials=%+v, expected both unchanged", content, later)
@@ -116,13 +117,13 @@ func TestConfigureRemovesForeignNodesFromAnOldSignerFile(t *testing.T) {
 		{Client: "heron", Address: "alder.example:9001", PublicKey: alder.Contribution.Nodes[0].PublicKey},
 	})
 	old.FormatVersion = 0
-	must(t, nodeconfig.WriteSigner(birch.GetNodePath(0), old))
+	requireNoError(t, nodeconfig.WriteSigner(birch.GetNodePath(0), old))
 	_, err := birch.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
-	must(t, err)
-	must(t, signer.Validate())
-	must(t, signer.CheckTrust(false))
+	requireNoError(t, err)
+	requireNoError(t, signer.Validate())
+	requireNoError(t, signer.CheckTrust(false))
 	if len(signer.Nodes) != 1 || *signer.Member != 1 || filepath.Base(signer.DataDirectory) != "moved-data" || signer.MetricsPort != 19000 {
 		t.Errorf("signer=%+v, expected only member 1's node with the same datadir, and metrics", signer)
 	}
@@ -130,12 +131,12 @@ func TestConfigureRemovesForeignNodesFromAnOldSignerFile(t *testing.T) {
 
 func TestRestrictSignerFileKeepsTheOperatorsEdits(t *testing.T) {
 	path, member := filepath.Join(t.TempDir(), nodeconfig.SignerFileName), uint64(3)
-	must(t, nodeconfig.WriteSigner(filepath.Dir(path), nodeconfig.NewSigner("network", "data", 0, []signerconfig.Node{
+	requireNoError(t, nodeconfig.WriteSigner(filepath.Dir(path), nodeconfig.NewSigner("network", "data", 0, []signerconfig.Node{
 		{Client: "heron", Address: "private:1", PublicKey: types.EdKey{2}}, {Client: "coot", Address: "foreign:1", PublicKey: types.EdKey{3}},
 	})))
 	const edit = "# audited\nsignature-log: log\n"
 	content, _ := os.ReadFile(path)
-	must(t, os.WriteFile(path, append(content, edit...), 0o644))
+	requireNoError(t, os.WriteFile(path, append(content, edit...), 0o644))
 	expected := nodeconfig.NewSigner("network", "data", 0, []signerconfig.Node{
 		{Client: "heron", Address: "other:1", PublicKey: types.EdKey{1}, Member: &member},
 		{Client: "heron", Address: "public:1", PublicKey: types.EdKey{2}, Member: &member},
@@ -146,9 +147,9 @@ func TestRestrictSignerFileKeepsTheOperatorsEdits(t *testing.T) {
 		}
 	}
 	file, err := signerconfig.ReadFile(path)
-	must(t, err)
-	must(t, file.Validate())
-	must(t, file.CheckTrust(false))
+	requireNoError(t, err)
+	requireNoError(t, file.Validate())
+	requireNoError(t, file.CheckTrust(false))
 	content, _ = os.ReadFile(path)
 	if *file.Member != member || file.RequiredClients != 1 || len(file.Nodes) != 2 ||
 		file.Nodes[0].Address != "private:1" || !strings.Contains(string(content), edit) {
@@ -161,21 +162,21 @@ func TestConfigureFollowsAReplacedNodeKey(t *testing.T) {
 	network, core := assembleNetwork(t, alder)
 	options := newConfigureOptions(network, core, 0)
 	_, err := alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	getPath := func(name string) string { return filepath.Join(alder.GetNodePath(0), name) }
-	must(t, os.Remove(getPath(nodeconfig.NodeKeyFileName)))
+	requireNoError(t, os.Remove(getPath(nodeconfig.NodeKeyFileName)))
 	newKey, err := GenerateKeyFile(getPath(nodeconfig.NodeKeyFileName))
-	must(t, err)
+	requireNoError(t, err)
 	if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), "subject=") {
 		t.Errorf("error=%v, expected the previous key's credential to be named", err)
 	}
 
-	must(t, os.Remove(getPath(nodeconfig.NodeCredentialFileName)))
-	must(t, os.Remove(getPath(nodeconfig.SignerFileName)))
+	requireNoError(t, os.Remove(getPath(nodeconfig.NodeCredentialFileName)))
+	requireNoError(t, os.Remove(getPath(nodeconfig.SignerFileName)))
 	_, err = alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	signer, err := signerconfig.ReadFile(getPath(nodeconfig.SignerFileName))
-	must(t, err)
+	requireNoError(t, err)
 	if expected := ed25519.GetPublicKey(newKey); signer.Nodes[0].PublicKey != expected {
 		t.Errorf("the signer trusts public-key=%s, expected the new key %s", signer.Nodes[0].PublicKey, expected)
 	}
@@ -184,7 +185,7 @@ func TestConfigureFollowsAReplacedNodeKey(t *testing.T) {
 func TestConfigureNeverListsAReplacedNodeKey(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
-	must(t, alder.AddNodes(newNodeOptions("coot", "alder.example", 9003)))
+	requireNoError(t, alder.AddNodes(newNodeOptions("coot", "alder.example", 9003)))
 	options := newConfigureOptions(network, core, 0)
 	signerPath := filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)
 	keyPath := filepath.Join(alder.GetNodePath(1), nodeconfig.NodeKeyFileName)
@@ -192,43 +193,43 @@ func TestConfigureNeverListsAReplacedNodeKey(t *testing.T) {
 	expectWarnings := func(expectedCount int) {
 		t.Helper()
 		configuration, err := alder.Configure(options)
-		must(t, err)
+		requireNoError(t, err)
 		if warnings := configuration.Nodes[0].Warnings; len(warnings) != expectedCount {
 			t.Errorf("warnings=%q, expected %d", warnings, expectedCount)
 		}
 	}
 	expectRefusal := func() {
 		t.Helper()
-		must(t, os.Rename(signerPath, signerPath+".saved"))
+		requireNoError(t, os.Rename(signerPath, signerPath+".saved"))
 		if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), alder.GetNodePath(1)) || isPresent(signerPath) {
 			t.Errorf("error=%v, expected a refusal that names node 1 and writes no signer.yaml", err)
 		}
-		must(t, os.Rename(signerPath+".saved", signerPath))
+		requireNoError(t, os.Rename(signerPath+".saved", signerPath))
 	}
 	expectWarnings(0)
 
 	// The key was replaced on its host, and the member directory still has the revoked one.
 	credentials, err := keys.ReadCredentialFile(credentialPath)
-	must(t, err)
+	requireNoError(t, err)
 	core.Revocations = []types.Revocation{{Serial: credentials[0].Credential.Serial}}
 	expectRefusal()
 	expectWarnings(1)
 
 	// Only the contribution names a key. An existing signer.yaml needs none.
-	must(t, os.Remove(keyPath))
-	must(t, os.Remove(credentialPath))
+	requireNoError(t, os.Remove(keyPath))
+	requireNoError(t, os.Remove(credentialPath))
 	expectRefusal()
 	expectWarnings(0)
 
 	// The new key has moved to its host, and its credential has stayed.
 	newKey, err := GenerateKeyFile(keyPath)
-	must(t, err)
+	requireNoError(t, err)
 	expectWarnings(1)
-	must(t, os.Remove(keyPath))
-	must(t, os.Remove(signerPath))
+	requireNoError(t, os.Remove(keyPath))
+	requireNoError(t, os.Remove(signerPath))
 	expectWarnings(0)
 	signer, err := signerconfig.ReadFile(signerPath)
-	must(t, err)
+	requireNoError(t, err)
 	if expected := ed25519.GetPublicKey(newKey); signer.Nodes[1].PublicKey != expected {
 		t.Errorf("the signer trusts public-key=%s, expected the new key %s", signer.Nodes[1].PublicKey, expected)
 	}
@@ -240,12 +241,12 @@ func TestConfigureRaisesRequiredClientsWhenItAddsAClient(t *testing.T) {
 	old := nodeconfig.NewSigner("network", "data", 0,
 		[]signerconfig.Node{{Client: "heron", Address: "alder.example:9001", PublicKey: alder.Contribution.Nodes[0].PublicKey}})
 	old.FormatVersion = 0
-	must(t, nodeconfig.WriteSigner(alder.GetNodePath(0), old))
-	must(t, alder.AddNodes(newNodeOptions("teal", "alder.example", 9003)))
+	requireNoError(t, nodeconfig.WriteSigner(alder.GetNodePath(0), old))
+	requireNoError(t, alder.AddNodes(newNodeOptions("teal", "alder.example", 9003)))
 	_, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	signer, err := signerconfig.ReadFile(filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName))
-	must(t, err)
+	requireNoError(t, err)
 	if len(signer.Nodes) != 2 || signer.RequiredClients != 2 {
 		t.Errorf("SIGNER-AGREE-1: required-clients=%d with %d nodes, expected 2 and 2", signer.RequiredClients, len(signer.Nodes))
 	}
@@ -260,8 +261,8 @@ func TestStakeNeedsThreeClients(t *testing.T) {
 	}
 	options.Nodes.ValidatorCount = 0
 	directory, err := Create(path, options)
-	must(t, err)
-	must(t, directory.AddNodes(NodeOptions{Specs: []NodeSpec{{"teal", "d.example", 9000}}, ValidatorCount: 1, Stake: 1}))
+	requireNoError(t, err)
+	requireNoError(t, directory.AddNodes(NodeOptions{Specs: []NodeSpec{{"teal", "d.example", 9000}}, ValidatorCount: 1, Stake: 1}))
 }
 
 func TestConfigureUsesAGroupThatOnlyTheHeadHas(t *testing.T) {
@@ -270,7 +271,7 @@ func TestConfigureUsesAGroupThatOnlyTheHeadHas(t *testing.T) {
 	options := newConfigureOptions(network, head, 0)
 	options.Finalized = &types.StateCore{Members: head.Members, Groups: head.Groups[:1]}
 	configuration, err := birch.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	if node := configuration.Nodes[0]; len(node.Warnings) != 1 || !isPresent(filepath.Join(node.Path, nodeconfig.SignerFileName)) {
 		t.Errorf("node=%+v, expected signer.yaml and a warning", node)
 	}
@@ -282,12 +283,12 @@ func TestConfigureUsesAGroupThatOnlyTheHeadHas(t *testing.T) {
 
 func TestConfigureSkipsMovedProcesses(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
-	must(t, alder.AddNodes(newNodeOptions("coot", "alder.example", 9003)))
+	requireNoError(t, alder.AddNodes(newNodeOptions("coot", "alder.example", 9003)))
 	network, core := assembleNetwork(t, alder)
-	must(t, os.RemoveAll(alder.GetNodePath(0)))
-	must(t, os.Remove(filepath.Join(alder.GetNodePath(1), nodeconfig.SignerKeyFileName)))
+	requireNoError(t, os.RemoveAll(alder.GetNodePath(0)))
+	requireNoError(t, os.Remove(filepath.Join(alder.GetNodePath(1), nodeconfig.SignerKeyFileName)))
 	configuration, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	moved, remaining := configuration.Nodes[0], configuration.Nodes[1]
 	if !moved.IsNodeKeyMissing || isPresent(moved.Path) {
 		t.Errorf("node=%+v, expected its directory not to be recreated", moved)
@@ -302,9 +303,9 @@ func TestConfigureRenewsExpiringCredentialsUnlessRevoked(t *testing.T) {
 	network, core := assembleNetwork(t, alder)
 	configureAndRead := func(dayCount int) types.Credential {
 		_, err := alder.Configure(newConfigureOptions(network, core, dayCount))
-		must(t, err)
+		requireNoError(t, err)
 		credentials, err := keys.ReadCredentialFile(filepath.Join(alder.GetNodePath(0), nodeconfig.NodeCredentialFileName))
-		must(t, err)
+		requireNoError(t, err)
 		return credentials[0].Credential
 	}
 	first, renewed := configureAndRead(0), configureAndRead(340)
@@ -316,7 +317,7 @@ func TestConfigureRenewsExpiringCredentialsUnlessRevoked(t *testing.T) {
 
 func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 	directory := createMember(t, "alder", "heron")
-	must(t, filepath.Walk(directory.Path, func(path string, info fs.FileInfo, err error) error {
+	requireNoError(t, filepath.Walk(directory.Path, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Name() != ContributionFileName && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %s, expected no access for others", path, info.Mode())
 		}
@@ -350,9 +351,9 @@ func TestConfigureSignsTheContributionWithARotatedKey(t *testing.T) {
 	alder.Key = ed25519.NewKeyFromSeed(generateSeed())
 	core.Members[0].PublicKey = keys.GetPublicKey(alder.Key)
 	_, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	contribution, err := genesis.ReadContribution(alder.GetContributionPath())
-	must(t, err)
+	requireNoError(t, err)
 	if contribution.PublicKey != core.Members[0].PublicKey {
 		t.Errorf("public_key=%s, expected the current %s", contribution.PublicKey, core.Members[0].PublicKey)
 	}
@@ -362,14 +363,14 @@ func TestConfigureRewritesFilesThatAPowerLossLeftEmpty(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
 	_, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	for _, name := range []string{nodeconfig.NodeFileName, "network/contributions/000.json", nodeconfig.SignerFileName} {
 		path := filepath.Join(alder.GetNodePath(0), name)
 		expected, err := os.ReadFile(path)
-		must(t, err)
-		must(t, os.Truncate(path, 0))
+		requireNoError(t, err)
+		requireNoError(t, os.Truncate(path, 0))
 		_, err = alder.Configure(newConfigureOptions(network, core, 0))
-		must(t, err)
+		requireNoError(t, err)
 		if content, err := os.ReadFile(path); err != nil || !slices.Equal(content, expected) {
 			t.Errorf("%s has %d bytes and error=%v, expected its %d bytes", name, len(content), err, len(expected))
 		}
@@ -380,13 +381,14 @@ func TestConfigureKeepsANodeThatWasAddedConcurrently(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
 	reopened, err := Open(alder.Path)
-	must(t, err)
-	must(t, reopened.AddNodes(NodeOptions{Specs: []NodeSpec{{Client: "teal", Host: "added.example", PeerPort: 9000}}, Stake: 1, AllowsFewerClients: true}))
+	requireNoError(t, err)
+	requireNoError(t, reopened.AddNodes(NodeOptions{Specs: []NodeSpec{{Client: "teal", Host: "added.example",
+		PeerPort: 9000}}, Stake: 1, AllowsFewerClients: true}))
 	alder.Key = ed25519.NewKeyFromSeed(generateSeed())
 	core.Members[0].PublicKey = keys.GetPublicKey(alder.Key)
 	_, configureErr := alder.Configure(newConfigureOptions(network, core, 0))
 	contribution, err := genesis.ReadContribution(alder.GetContributionPath())
-	must(t, err)
+	requireNoError(t, err)
 	if configureErr == nil || len(contribution.Nodes) != 2 {
 		t.Errorf("error=%v and node_count=%d, expected a refusal and 2", configureErr, len(contribution.Nodes))
 	}

@@ -16,14 +16,14 @@ func TestConfigureIssuesNothingForRevokedKey(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
 	_, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	path := filepath.Join(alder.GetNodePath(0), nodeconfig.NodeCredentialFileName)
 	credentials, err := keys.ReadCredentialFile(path)
-	must(t, err)
+	requireNoError(t, err)
 	core.Revocations = []types.Revocation{{Serial: credentials[0].Credential.Serial}}
-	must(t, os.Remove(path))
+	requireNoError(t, os.Remove(path))
 	configuration, err := alder.Configure(newConfigureOptions(network, core, 1))
-	must(t, err)
+	requireNoError(t, err)
 	if warnings := strings.Join(configuration.Nodes[0].Warnings, "\n"); isPresent(path) || !strings.Contains(warnings, "replace the key") {
 		t.Errorf("has credential=%v warnings=%q, expected none and the remediation", isPresent(path), warnings)
 	}
@@ -35,9 +35,9 @@ func TestOfflineConfigurePinsNoKeyOfARunningNetwork(t *testing.T) {
 	options := newConfigureOptions(network, core, 1)
 	options.MayLackRevocations = true
 	_, err := alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	path := filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)
-	must(t, os.Remove(path))
+	requireNoError(t, os.Remove(path))
 	if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), "--node") || isPresent(path) {
 		t.Fatalf("error=%v has signer.yaml=%v, expected a refusal that names --node", err, isPresent(path))
 	}
@@ -53,17 +53,17 @@ func TestOfflineConfigureUpgradesAnOldSignerFile(t *testing.T) {
 	options := newConfigureOptions(network, core, 1)
 	options.MayLackRevocations = true
 	_, err := alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	path := filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)
 	signer, err := signerconfig.ReadFile(path)
-	must(t, err)
+	requireNoError(t, err)
 	signer.FormatVersion, signer.Member, signer.Nodes[0].Member = 0, nil, nil
-	must(t, nodeconfig.WriteSigner(alder.GetNodePath(0), *signer))
+	requireNoError(t, nodeconfig.WriteSigner(alder.GetNodePath(0), *signer))
 	_, err = alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	signer, err = signerconfig.ReadFile(path)
-	must(t, err)
-	must(t, signer.CheckTrust(false))
+	requireNoError(t, err)
+	requireNoError(t, signer.CheckTrust(false))
 }
 
 // Version 0.2.0 gave each credential a random serial, so the chain does not show whose key is revoked.
@@ -73,17 +73,17 @@ func TestConfigureDoesNotReplaceADeletedCredentialThatMayBeRevoked(t *testing.T)
 	options := newConfigureOptions(network, core, 0)
 	core.Revocations = []types.Revocation{{Serial: 77}}
 	_, err := alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	for _, name := range []string{nodeconfig.SignerCredentialFileName, nodeconfig.NodeCredentialFileName} {
 		path := filepath.Join(alder.GetNodePath(0), name)
-		must(t, os.Remove(path))
+		requireNoError(t, os.Remove(path))
 		configuration, err := alder.Configure(options)
-		must(t, err)
+		requireNoError(t, err)
 		if warnings := strings.Join(configuration.Nodes[0].Warnings, "\n"); isPresent(path) || !strings.Contains(warnings, name) {
 			t.Errorf("%s: has credential=%v warnings=%q, expected none and a warning", name, isPresent(path), warnings)
 		}
 	}
-	must(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)))
+	requireNoError(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)))
 	if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), "credential issue") {
 		t.Errorf("error=%v, expected a refusal to list that node, with the remediation", err)
 	}
@@ -95,14 +95,14 @@ func TestConfigureDoesNotAdmitARevokedKeyAfterItsConfigurationIsDeleted(t *testi
 	network, core := assembleNetwork(t, alder)
 	options := newConfigureOptions(network, core, 0)
 	_, err := alder.Configure(options)
-	must(t, err)
+	requireNoError(t, err)
 	core.Revocations = []types.Revocation{{Serial: 77}}
 	credentialPath := filepath.Join(alder.GetNodePath(0), nodeconfig.NodeCredentialFileName)
-	must(t, os.Remove(credentialPath))
+	requireNoError(t, os.Remove(credentialPath))
 	if _, err := alder.Configure(options); err != nil || isPresent(credentialPath) {
 		t.Fatalf("with node.yaml: error=%v has credential=%t, expected neither", err, isPresent(credentialPath))
 	}
-	must(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.NodeFileName)))
+	requireNoError(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.NodeFileName)))
 	_, err = alder.Configure(options)
 	if isPresent(credentialPath) {
 		t.Errorf("without node.yaml: error=%v and a credential, expected no credential", err)
@@ -113,19 +113,19 @@ func TestConfigureChecksAMovedSigner(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
 	_, err := alder.Configure(newConfigureOptions(network, core, 0))
-	must(t, err)
+	requireNoError(t, err)
 	nodePath, signerPath := alder.GetNodePath(0), filepath.Join(alder.Path, "signers", "0")
 	for _, name := range []string{nodeconfig.NodeCredentialFileName, nodeconfig.SignerCredentialFileName} {
 		credentials, err := keys.ReadCredentialFile(filepath.Join(nodePath, name))
-		must(t, err)
+		requireNoError(t, err)
 		core.Revocations = append(core.Revocations, types.Revocation{Serial: credentials[0].Credential.Serial})
 	}
-	must(t, os.MkdirAll(signerPath, 0o700))
+	requireNoError(t, os.MkdirAll(signerPath, 0o700))
 	for _, name := range []string{nodeconfig.SignerKeyFileName, nodeconfig.SignerCredentialFileName, nodeconfig.SignerFileName} {
-		must(t, os.Rename(filepath.Join(nodePath, name), filepath.Join(signerPath, name)))
+		requireNoError(t, os.Rename(filepath.Join(nodePath, name), filepath.Join(signerPath, name)))
 	}
 	configuration, err := alder.Configure(newConfigureOptions(network, core, 1))
-	must(t, err)
+	requireNoError(t, err)
 	warnings := strings.Join(configuration.Nodes[0].Warnings, "\n")
 	for _, expected := range []string{signerPath + ": signer.yaml lists", filepath.Join(signerPath, nodeconfig.SignerCredentialFileName)} {
 		if !strings.Contains(warnings, expected) {

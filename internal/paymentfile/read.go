@@ -90,7 +90,7 @@ type Options struct {
 	inspectTransaction func(transaction, header *xmlElement, settlementDate string) error
 }
 
-func (o Options) validate() error {
+func (o Options) validateOptions() error {
 	if !slices.Contains([]DecimalSeparator{DecimalUnspecified, DecimalPoint, DecimalComma}, o.DecimalSeparator) {
 		return fmt.Errorf("--decimal-separator=%q, expected point or comma", o.DecimalSeparator)
 	}
@@ -104,7 +104,7 @@ func (o Options) validate() error {
 // "<" is XML. Errors in rows are returned together as ValidationErrors. A caller
 // that pays must honour each payment's Restriction and DeadlineMs, as package paymentbatch does.
 func Read(input io.Reader, options Options) (*File, error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
 	return readText(openText(input, MaxFileBytes), options)

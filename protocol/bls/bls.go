@@ -90,7 +90,7 @@ func (k *SecretKey) PublicKey() PublicKey {
 }
 
 // Sign signs message.
-func (k *SecretKey) Sign(message []byte) Signature { return k.sign(message, signatureTag) }
+func (k *SecretKey) Sign(message []byte) Signature { return k.signWithTag(message, signatureTag) }
 
 // SignUncompressed is Sign followed by Decompress, without the square root of the second.
 func (k *SecretKey) SignUncompressed(message []byte) Point {
@@ -100,10 +100,10 @@ func (k *SecretKey) SignUncompressed(message []byte) Point {
 // ProvePossession implements PopProve of the ciphersuite.
 func (k *SecretKey) ProvePossession() Signature {
 	publicKey := k.PublicKey()
-	return k.sign(publicKey[:], possessionTag)
+	return k.signWithTag(publicKey[:], possessionTag)
 }
 
-func (k *SecretKey) sign(message []byte, tag string) Signature {
+func (k *SecretKey) signWithTag(message []byte, tag string) Signature {
 	return Signature(new(blst.P2Affine).Sign(&k.scalar, message, []byte(tag)).Compress())
 }
 
@@ -130,7 +130,7 @@ func AggregateSignatures(signatures []Signature) (Signature, error) {
 
 // Verify reports whether key passes KeyValidate and signature, a point of G2, is its signature of message.
 func Verify(key PublicKey, message []byte, signature Signature) bool {
-	return verify(key, message, signature, signatureTag)
+	return verifyWithTag(key, message, signature, signatureTag)
 }
 
 // VerifyAggregate is Verify under the sum of keys, each of which must have a
@@ -142,10 +142,10 @@ func VerifyAggregate(keys []PublicKey, message []byte, signature Signature) bool
 
 // VerifyPossession implements PopVerify of the ciphersuite.
 func VerifyPossession(key PublicKey, proof Signature) bool {
-	return verify(key, key[:], proof, possessionTag)
+	return verifyWithTag(key, key[:], proof, possessionTag)
 }
 
-func verify(key PublicKey, message []byte, signature Signature, tag string) bool {
+func verifyWithTag(key PublicKey, message []byte, signature Signature, tag string) bool {
 	keyPoint := new(blst.P1Affine).Uncompress(key[:])
 	signaturePoint := new(blst.P2Affine).Uncompress(signature[:])
 	return keyPoint != nil && signaturePoint != nil &&

@@ -58,7 +58,7 @@ func (n *Network) OpenGenesisIndex() (*GenesisIndex, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", n.getGenesisPath(), err), file.Close())
 	}
 	if cachePath != "" && os.MkdirAll(filepath.Dir(cachePath), 0o700) == nil {
-		_ = renameio.WriteFile(cachePath, index.encode(), 0o644, renameio.WithTempDir(filepath.Dir(cachePath))) // The next process computes it again.
+		_ = renameio.WriteFile(cachePath, index.encodeIndex(), 0o644, renameio.WithTempDir(filepath.Dir(cachePath))) // The next process computes it again.
 	}
 	return index, nil
 }
@@ -145,7 +145,7 @@ func (f *GenesisFile) readChunk(chunkIndex uint64) ([]types.Account, error) {
 	return f.ReadAccounts(chunkIndex*types.ChunkElements, min((chunkIndex+1)*types.ChunkElements, f.accountCount))
 }
 
-func (x *GenesisIndex) encode() []byte {
+func (x *GenesisIndex) encodeIndex() []byte {
 	content := slices.Concat(make([]byte, checksumSize), x.AccountMembers, ssz.MarshalUnchecked(&x.Manifest))
 	binary.LittleEndian.PutUint32(content, crc32.ChecksumIEEE(content[checksumSize:]))
 	return content

@@ -106,12 +106,12 @@ func TestUnusableCacheIsComputedAgain(t *testing.T) {
 	for name, damage := range map[string]func(){
 		"member":        func() { flipBit(t, path, checksumSize+1) },
 		"truncated":     func() { requireNoError(t, os.Truncate(path, 3)) },
-		"another chain": func() { requireNoError(t, os.WriteFile(path, foreign.encode(), 0o644)) },
+		"another chain": func() { requireNoError(t, os.WriteFile(path, foreign.encodeIndex(), 0o644)) },
 		"not writable":  func() { network.CacheDirectory = network.getGenesisPath() },
 	} {
 		directory := network.CacheDirectory
 		damage()
-		if index := openIndex(t, network); !reflect.DeepEqual(index.encode(), expected.encode()) {
+		if index := openIndex(t, network); !reflect.DeepEqual(index.encodeIndex(), expected.encodeIndex()) {
 			t.Errorf("%s: the index differs from the first one", name)
 		}
 		network.CacheDirectory = directory
@@ -120,10 +120,10 @@ func TestUnusableCacheIsComputedAgain(t *testing.T) {
 
 func FuzzDecodeIndex(f *testing.F) {
 	file := &GenesisFile{accountCount: 2}
-	f.Add((&GenesisIndex{AccountMembers: []uint8{0, 1}, Manifest: types.StateManifest{AccountCount: 2}}).encode()[checksumSize:])
+	f.Add((&GenesisIndex{AccountMembers: []uint8{0, 1}, Manifest: types.StateManifest{AccountCount: 2}}).encodeIndex()[checksumSize:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(payload)), payload...)
-		if index := decodeIndex(file, content); index != nil && !slices.Equal(index.encode(), content) {
+		if index := decodeIndex(file, content); index != nil && !slices.Equal(index.encodeIndex(), content) {
 			t.Errorf("content=%x, expected it to survive a round trip", content)
 		}
 	})

@@ -7,9 +7,9 @@ import (
 )
 
 // Validate returns an error if a list in value is longer than its limit.
-func Validate(value any) error { return validate(Inspect(value)) }
+func Validate(value any) error { return validateValue(Inspect(value)) }
 
-func validate(t *Type, value reflect.Value) error {
+func validateValue(t *Type, value reflect.Value) error {
 	if t.Size != 0 {
 		return nil
 	}
@@ -19,7 +19,7 @@ func validate(t *Type, value reflect.Value) error {
 		}
 	}
 	for index := range t.countChildren(value) {
-		if err := validate(t.getChild(value, index)); err != nil {
+		if err := validateValue(t.getChild(value, index)); err != nil {
 			return t.wrapChildError(index, err)
 		}
 	}

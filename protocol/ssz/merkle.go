@@ -243,10 +243,10 @@ type Proof struct {
 // basic type the leaf is the chunk that contains it.
 func Prove(value any, path ...any) (Proof, error) {
 	t, reflected := Inspect(value)
-	return prove(t, reflected, path)
+	return provePath(t, reflected, path)
 }
 
-func prove(t *Type, value reflect.Value, path []any) (proof Proof, err error) {
+func provePath(t *Type, value reflect.Value, path []any) (proof Proof, err error) {
 	var h hasher
 	if len(path) == 0 {
 		return Proof{Leaf: h.hashValue(t, value)}, nil
@@ -262,7 +262,7 @@ func prove(t *Type, value reflect.Value, path []any) (proof Proof, err error) {
 	}
 	h.pushLeaves(t, value)
 	childType, child := t.getChild(value, index)
-	proof, err = prove(childType, child, path[1:])
+	proof, err = provePath(childType, child, path[1:])
 	if err != nil {
 		return Proof{}, err
 	}

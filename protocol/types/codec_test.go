@@ -104,7 +104,8 @@ func TestListFunctionsAgreeWithThoseOfOneTransfer(t *testing.T) {
 func TestAccountRootsOfAListEqualThoseOfItsAccounts(t *testing.T) {
 	accounts := make([]Account, hashBatchSize+MaxMembers+1)
 	for index := range uint64(len(accounts)) {
-		accounts[index] = Account{PublicKey: EdKey{1, byte(index)}, Balance: index + 1, Nonce: index % 3 * index, PreviousHash: [8]byte{byte(index % 2)}, Member: index}
+		accounts[index] = Account{PublicKey: EdKey{1, byte(index)}, Balance: index + 1, Member: index}
+		accounts[index].Nonce, accounts[index].PreviousHash[0] = index%3*index, byte(index%2) // Every sixth has neither.
 	}
 	for index, root := range new(Account).AppendRootsSSZ(nil, accounts) {
 		if expected := accounts[index].HashSSZ(); root != expected {

@@ -36,16 +36,16 @@ func (v Verdict) String() string {
 	return "ignore:" + string(code)
 }
 
-func ignore(id string, code rule.Code, format string, arguments ...any) Verdict {
+func ignoreMessage(id string, code rule.Code, format string, arguments ...any) Verdict {
 	return Verdict{Cause: rule.Errorf(id, code, format, arguments...)}
 }
 
-func reject(id string, code rule.Code, format string, arguments ...any) Verdict {
+func rejectMessage(id string, code rule.Code, format string, arguments ...any) Verdict {
 	return Verdict{Cause: rule.Errorf(id, code, format, arguments...), IsRejected: true}
 }
 
-// cite returns the error of a gossip rule that takes its code from the transition rule that failed with err.
-func cite(id string, err error) error {
+// citeRule returns the error of a gossip rule that takes its code from the transition rule that failed with err.
+func citeRule(id string, err error) error {
 	_, code := rule.Identify(err)
 	return rule.Errorf(id, code, "%v", err)
 }
@@ -126,7 +126,7 @@ func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
 func decodeAndValidate[Message any](data []byte, validate func(*Message) Verdict) Verdict {
 	var message Message
 	if err := ssz.Unmarshal(data, &message); err != nil {
-		return reject("GOSSIP-4", rule.Malformed, "%v", err)
+		return rejectMessage("GOSSIP-4", rule.Malformed, "%v", err)
 	}
 	return validate(&message)
 }

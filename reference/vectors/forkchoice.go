@@ -109,13 +109,13 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 		return "ok"
 	case step.Block != nil:
 		var block types.SignedBlock
-		if err := decode(*step.Block, &block); err != nil {
+		if err := decodeValue(*step.Block, &block); err != nil {
 			return r.Failures.Add(err)
 		}
 		return r.Failures.Add(r.Store.ImportBlock(&block))
 	case step.Record != nil:
 		var record types.FinalizedRecord
-		if err := decode(*step.Record, &record); err != nil {
+		if err := decodeValue(*step.Record, &record); err != nil {
 			return r.Failures.Add(err)
 		}
 		return r.Failures.Add(r.Store.AddRecord(&record))
@@ -133,14 +133,14 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 		return fmt.Sprintf("%s:%d", proposal.Parent.Block.Root(), certified)
 	}
 	verdict, err := r.node.HandleMessage(step.Topic, *step.Data)
-	require(err)
+	requireNoError(err)
 	r.Failures.Add(verdict.Cause)
 	return verdict.String()
 }
 
 func (r *ForkChoiceRun) handleCertificate(data Bytes) error {
 	var certificate types.Certificate
-	if err := decode(data, &certificate); err != nil {
+	if err := decodeValue(data, &certificate); err != nil {
 		return err
 	}
 	sets, found := r.Store.FindSets(certificate.Data.SetsRoot)

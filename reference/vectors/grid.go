@@ -91,7 +91,7 @@ func (r *GridRun) ApplyStep(step GridStep) (verdict grid.Verdict, results grid.R
 		r.Node.SetClock(int64(*step.ClockMs))
 	case step.Sets != nil:
 		var sets types.Sets
-		require(decode(*step.Sets, &sets))
+		requireNoError(decodeValue(*step.Sets, &sets))
 		r.Node.AddSets(sets)
 	default:
 		verdict = r.Node.HandleFrame(int(*step.Link), grid.FrameKind(step.Frame), *step.Data)

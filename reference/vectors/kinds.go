@@ -64,14 +64,14 @@ func (c Case) DecodeInput() (Input, error) {
 	return nil, fmt.Errorf("kind=%q is unknown", c.Kind)
 }
 
-func decode(data Bytes, pointer any) error {
+func decodeValue(data Bytes, pointer any) error {
 	if err := ssz.UnmarshalAny(data, pointer); err != nil {
 		return rule.Errorf("SSZ-2", rule.Malformed, "%v", err)
 	}
 	return nil
 }
 
-func require(err error) {
+func requireNoError(err error) {
 	if err != nil {
 		panic(fmt.Errorf("vector precondition: %w", err))
 	}
@@ -81,7 +81,7 @@ func hashEncoding(value any) types.Root { return sha256.Sum256(ssz.MarshalUnchec
 
 func decodeGenesis(data Bytes) (consensus.Chain, consensus.Snapshot, error) {
 	var genesis types.Genesis
-	if err := decode(data, &genesis); err != nil {
+	if err := decodeValue(data, &genesis); err != nil {
 		return consensus.Chain{}, consensus.Snapshot{}, err
 	}
 	return consensus.BuildGenesis(&genesis)
@@ -89,7 +89,7 @@ func decodeGenesis(data Bytes) (consensus.Chain, consensus.Snapshot, error) {
 
 func requireGenesis(data Bytes) (consensus.Chain, consensus.Snapshot) {
 	chain, origin, err := decodeGenesis(data)
-	require(err)
+	requireNoError(err)
 	return chain, origin
 }
 
@@ -98,7 +98,7 @@ func requireChain(genesis Bytes, blocks []Bytes) (consensus.Chain, consensus.Sna
 	for _, block := range blocks {
 		var err error
 		head, err = applyEncodedBlock(chain, head, block)
-		require(err)
+		requireNoError(err)
 	}
 	return chain, head
 }
@@ -110,7 +110,7 @@ func requireVerifier(genesis Bytes) *proofs.Verifier {
 
 func applyEncodedBlock(chain consensus.Chain, parent consensus.Snapshot, data Bytes) (consensus.Snapshot, error) {
 	var block types.SignedBlock
-	if err := decode(data, &block); err != nil {
+	if err := decodeValue(data, &block); err != nil {
 		return consensus.Snapshot{}, err
 	}
 	return transition.ApplyBlock(chain, parent, &block)
@@ -128,7 +128,7 @@ func (SSZ) Kind() string { return "ssz" }
 // Run implements Input.
 func (in SSZ) Run(failures *Failures) Object {
 	value := types.NewContainer(in.Type)
-	if err := decode(in.Bytes, value); err != nil {
+	if err := decodeValue(in.Bytes, value); err != nil {
 		return Object{"error": failures.Add(err)}
 	}
 	return Object{"root": ssz.HashTreeRoot(value), "sha256": hashEncoding(value)}
@@ -147,7 +147,7 @@ func (Clock) Kind() string { return "clock" }
 // Run implements Input.
 func (in Clock) Run(failures *Failures) Object {
 	var config types.Config
-	require(decode(in.Config, &config))
+	requireNoError(decodeValue(in.Config, &config))
 	slot, nowMs := uint64(in.Slot), int64(in.NowMs)
 	if config.IsFutureSlot(slot, nowMs) {
 		failures.addRule("CLOCK-2")
@@ -219,7 +219,7 @@ func (Transfer) Kind() string { return "transfer" }
 // Run implements Input.
 func (in Transfer) Run(*Failures) Object {
 	var transfer types.Transfer
-	require(decode(in.Transfer, &transfer))
+	requireNoError(decodeValue(in.Transfer, &transfer))
 	return Object{"id": transfer.ID(), "signing_root": types.ComputeSigningRoot(transfer, in.GenesisRoot)}
 }
 
@@ -279,7 +279,7 @@ func (Credential) Kind() string { return "credential" }
 func (in Credential) Run(failures *Failures) Object {
 	chain, head := requireChain(in.Genesis, in.Blocks)
 	var signed types.SignedCredential
-	err := decode(in.Credential, &signed)
+	err := decodeValue(in.Credential, &signed)
 	if err == nil {
 		err = credential.Verify(signed, credential.Holder{Role: uint8(in.Role), Subject: in.Subject}, uint64(in.NowMs), &head.State.Core, chain.GenesisRoot)
 	}
@@ -300,9 +300,9 @@ func (Record) Kind() string { return "record" }
 func (in Record) Run(failures *Failures) Object {
 	var handoffs types.Handoffs
 	var record types.FinalizedRecord
-	err := decode(in.Handoffs, &handoffs)
+	err := decodeValue(in.Handoffs, &handoffs)
 	if err == nil {
-		err = decode(in.Record, &record)
+		err = decodeValue(in.Record, &record)
 	}
 	if err == nil {
 		err = requireVerifier(in.Genesis).VerifyFromGenesis(handoffs, &record)
@@ -322,7 +322,7 @@ func (Bundle) Kind() string { return "bundle" }
 // Run implements Input.
 func (in Bundle) Run(failures *Failures) Object {
 	var bundle types.CheckpointBundle
-	if err := decode(in.Bundle, &bundle); err != nil {
+	if err := decodeValue(in.Bundle, &bundle); err != nil {
 		return Object{"error": failures.Add(err)}
 	}
 	anchor, err := requireVerifier(in.Genesis).VerifyCheckpoint(&bundle)
@@ -344,7 +344,7 @@ func (Receipt) Kind() string { return "receipt" }
 // Run implements Input.
 func (in Receipt) Run(failures *Failures) Object {
 	var receipt types.Receipt
-	if err := decode(in.Receipt, &receipt); err != nil {
+	if err := decodeValue(in.Receipt, &receipt); err != nil {
 		return Object{"error": failures.Add(err)}
 	}
 	outcome, err := requireVerifier(in.Genesis).VerifyReceipt(&receipt)

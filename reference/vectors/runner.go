@@ -79,7 +79,7 @@ func (r *Runner) Run(ctx context.Context, cases []Case) (answers []Answer, err e
 				return nil, err
 			}
 		}
-		answers = append(answers, r.exchange(ctx, cases[len(answers):])...)
+		answers = append(answers, r.exchangeCases(ctx, cases[len(answers):])...)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -87,8 +87,8 @@ func (r *Runner) Run(ctx context.Context, cases []Case) (answers []Answer, err e
 	return answers, nil
 }
 
-// exchange returns answers up to and including the first case on which the process fails.
-func (r *Runner) exchange(ctx context.Context, cases []Case) (answers []Answer) {
+// exchangeCases returns answers up to and including the first case on which the process fails.
+func (r *Runner) exchangeCases(ctx context.Context, cases []Case) (answers []Answer) {
 	process := r.process
 	defer context.AfterFunc(ctx, process.kill)()
 	var request bytes.Buffer

@@ -173,11 +173,11 @@ func (a *answerHandler) handleSignError(q *senderQueue, attemptedAt time.Time, c
 // readBehindAccounts handles the senders whose finalized account a node reports to be ahead of the file. Nearly always
 // the outbox has just not read the latest block. Otherwise their transfers are in history that was skipped.
 func (a *answerHandler) readBehindAccounts(ctx context.Context) error {
-	if err := a.outgoing.task.run(ctx); err != nil {
+	if err := a.outgoing.task.runTask(ctx); err != nil {
 		return err
 	}
 	var behind []uint64
-	err := a.update(ctx, func() {
+	err := a.updateState(ctx, func() {
 		for sender, q := range a.payments.queues {
 			if q.isBehind {
 				behind = append(behind, sender)
@@ -198,7 +198,7 @@ func (a *answerHandler) readBehindAccounts(ctx context.Context) error {
 	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
 		return err
 	}
-	return a.update(ctx, func() {
+	return a.updateState(ctx, func() {
 		for sender, failure := range failures {
 			if q := a.payments.queues[sender]; q != nil && q.isBehind {
 				q.failure = failure

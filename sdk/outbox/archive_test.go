@@ -41,13 +41,13 @@ func (f *fixture) archiveBeforeGap(fromSlot uint64) (path string, archived []out
 	f.t.Helper()
 	f.advanceSlots(10)
 	archived = newPayments(0, 1, 1)
-	box := f.open(f.newPath(), 0)
-	f.finalize(box, archived)
+	box := f.openOutbox(f.newPath(), 0)
+	f.sendUntilFinalized(box, archived)
 	f.requireNoError(box.Close())
 	f.advanceSlots(20)
 	path = f.archiveAndPrune(fromSlot)
-	box = f.open(f.newPath(), 0)
-	f.finalize(box, newPayments(0, 2, 1))
+	box = f.openOutbox(f.newPath(), 0)
+	f.sendUntilFinalized(box, newPayments(0, 2, 1))
 	f.requireNoError(box.Close())
 	f.advanceSlots(40)
 	f.pruneBeforeCheckpoint()
@@ -84,7 +84,7 @@ func TestArchivedBlocksBetweenTwoGapsAreReadBeforeTheGapIsAccepted(t *testing.T)
 		_, archived := f.archiveBeforeGap(5)
 		box := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
 		f.requireArchivedUETR(box, archived[0])
-		f.finalize(box, newPayments(4, 100, 1))
+		f.sendUntilFinalized(box, newPayments(4, 100, 1))
 	})
 }
 
@@ -95,7 +95,7 @@ func TestFormat1WithoutARecordIsConvertedWithAnArchive(t *testing.T) {
 		f.advanceSlots(40)
 		f.archiveAndPrune(0)
 		f.requireNoError(f.checkKnown(path, finalized))
-		f.finalize(f.open(path, 0), newPayments(0, 200, 1))
+		f.sendUntilFinalized(f.openOutbox(path, 0), newPayments(0, 200, 1))
 	})
 }
 
@@ -103,7 +103,7 @@ func TestGapIsNotAcceptedWhileTheArchiveIsUnreadable(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		paid := newPayments(0, 0, 3)
-		f.finalize(f.open(f.newPath(), 0), paid)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), paid)
 		f.advanceSlots(40)
 		archivePath := f.archiveAndPrune(0)
 		f.requireNoError(os.Rename(archivePath, archivePath+".moved"))
@@ -124,7 +124,7 @@ func TestIncomingPaymentsAreReadFromAnArchiveWithoutTheGenesis(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(10)
 		paid := []outbox.Payment{{UETR: outbox.NewUETR(), Sender: 0, Recipient: 1, Amount: 5}}
-		f.finalize(f.open(f.newPath(), 0), paid)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), paid)
 		f.advanceSlots(40)
 		f.archiveAndPrune(5)
 		box := f.openWith(f.newPath(), outbox.Options{Members: []uint64{1}})

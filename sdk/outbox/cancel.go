@@ -71,7 +71,7 @@ func (g *sendGate) compareStoredQueue() error {
 func (g *sendGate) resolveUncomparedPayments(ctx context.Context) error {
 	for hasRefreshed := false; ; hasRefreshed = true {
 		var remainingCount int
-		err := g.execute(ctx, func() error {
+		err := g.executeCommand(ctx, func() error {
 			err := g.compareStoredQueue()
 			remainingCount = len(g.uncompared)
 			return err

@@ -16,26 +16,26 @@ func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 	// Each case queues batch in an outbox that does not see the other account pay.
 	for name, prepare := range map[string]func(f *fixture, path string) *outbox.Outbox{
 		"stored_before": func(f *fixture, path string) *outbox.Outbox {
-			box := f.open(path, 0)
+			box := f.openOutbox(path, 0)
 			_, err := box.Enqueue(f.t.Context(), batch)
 			f.requireNoError(errors.Join(err, box.Close()))
-			f.finalize(f.open(f.newPath(), 0), outgoingPayments)
-			box = f.open(path, 0) // The cancellation must outlast this process.
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), outgoingPayments)
+			box = f.openOutbox(path, 0) // The cancellation must outlast this process.
 			f.requireNoError(errors.Join(box.CatchUp(f.t.Context()), box.Close()))
-			return f.open(path, 0)
+			return f.openOutbox(path, 0)
 		},
 		"acknowledged_by_a_lost_node": func(f *fixture, path string) *outbox.Outbox {
-			box := f.open(path, 0)
-			f.acknowledge(box, batch)
+			box := f.openOutbox(path, 0)
+			f.sendUntilAcknowledged(box, batch)
 			f.requireNoError(box.Close())
 			f.Nodes[0].Wipe()
-			f.finalize(f.open(f.newPath(), 0), outgoingPayments)
-			return f.open(path, 0)
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), outgoingPayments)
+			return f.openOutbox(path, 0)
 		},
 		"admitted_in_a_partition": func(f *fixture, path string) *outbox.Outbox {
 			box := f.openWith(path, outbox.Options{DeliverAll: true})
-			f.finalize(box, newPayments(sdktest.MemberCount, 20, 1))
-			f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
+			f.sendUntilFinalized(box, newPayments(sdktest.MemberCount, 20, 1))
+			f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), outgoingPayments)
 			partitioned := f.withholdLaterProofs()
 			partitioned.IsPartitioned = true
 			f.setEveryBehavior(partitioned)
@@ -72,11 +72,11 @@ func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
 	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
-		first, second := f.open(f.newPath(), 0), f.open(f.newPath(), 1)
-		f.acknowledge(first, outgoingPayments)
-		f.acknowledge(second, repeatedPayments)
-		f.finalize(first, outgoingPayments)
-		f.finalize(second, repeatedPayments)
+		first, second := f.openOutbox(f.newPath(), 0), f.openOutbox(f.newPath(), 1)
+		f.sendUntilAcknowledged(first, outgoingPayments)
+		f.sendUntilAcknowledged(second, repeatedPayments)
+		f.sendUntilFinalized(first, outgoingPayments)
+		f.sendUntilFinalized(second, repeatedPayments)
 		for index, box := range []*outbox.Outbox{first, second} {
 			if count := box.GetStatistics().DuplicateCount; count != 1 {
 				f.t.Errorf("outbox %d has DuplicateCount=%d, expected 1", index, count)

@@ -62,7 +62,7 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 					sdk.Options{Transport: link, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, link).GetVerifier(), OwnNodeCount: 1})
 				f.requireNoError(err)
 				box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
-				f.finalize(box, unpaidPayments)
+				f.sendUntilFinalized(box, unpaidPayments)
 				f.sleepUntilSlot(30)
 				isLinkDown.Store(true)
 				_, err = box.Enqueue(f.t.Context(), repeatedPayments)
@@ -73,7 +73,7 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 				if isPaidDuringCatchUp {
 					f.advanceSlots(2)
 				}
-				f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
+				f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), outgoingPayments)
 				if !isPaidDuringCatchUp {
 					finalizeOtherPayment()
 				}
@@ -100,11 +100,11 @@ func TestStoredQueueIsComparedWithStoredRecords(t *testing.T) {
 				f.payFromNewAccount()
 				path, repeated := f.newPath(), newPayments(sdktest.MemberCount, 2, 1)
 				box, forwarded := f.openWith(path, outbox.Options{Members: []uint64{0}}), newPayments(sdktest.MemberCount, 4, 1)
-				f.finalize(f.open(f.newPath(), 0), slices.Concat(newPayments(sender, 2, 1), incomingPayments))
+				f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), slices.Concat(newPayments(sender, 2, 1), incomingPayments))
 				f.requireNoError(errors.Join(box.CatchUp(f.t.Context()), box.EnqueueUnchecked(repeated[0]), box.EnqueueUnchecked(forwarded[0]), box.Close()))
-				box = f.open(path, 0)
+				box = f.openOutbox(path, 0)
 				f.requireConflictResult(box, repeated)
-				f.finalize(box, forwarded)
+				f.sendUntilFinalized(box, forwarded)
 			})
 		})
 	}
@@ -119,15 +119,15 @@ func TestOutboxWithAnAcceptedGapReadsOnlyNewBlocks(t *testing.T) {
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
 		path := f.newPath()
 		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
-		f.finalize(box, unpaidPayments)
+		f.sendUntilFinalized(box, unpaidPayments)
 		other := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
 		f.requireNoError(box.Close())
-		f.finalize(other, newPayments(2*sdktest.MemberCount, 9, 1))
+		f.sendUntilFinalized(other, newPayments(2*sdktest.MemberCount, 9, 1))
 		f.advanceSlots(30)
 
 		var blockCount atomic.Int64
 		box = f.openWith(path, outbox.Options{AllowHistoryGap: true, Nodes: f.NewPool(0, f.observeBlockRequests(func() { blockCount.Add(1) }))})
-		f.finalize(box, newPayments(sdktest.MemberCount, 8, 1))
+		f.sendUntilFinalized(box, newPayments(sdktest.MemberCount, 8, 1))
 		f.requireConflict(box, newPayments(sdktest.MemberCount, 9, 1))
 		if count := blockCount.Load(); count >= retainedCount {
 			f.t.Errorf("%d blocks were downloaded, expected fewer than %d", count, retainedCount)
@@ -144,7 +144,7 @@ func TestFailedReadRenewsTheSendCheck(t *testing.T) {
 		f.requireNoError(err)
 		nodes.GetVerifier().SetClock(nil)
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
-		f.finalize(box, unpaidPayments)
+		f.sendUntilFinalized(box, unpaidPayments)
 		f.sleepUntilSlot(30)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		_, err = box.Enqueue(f.t.Context(), repeatedPayments)
@@ -155,7 +155,7 @@ func TestFailedReadRenewsTheSendCheck(t *testing.T) {
 		// The node returns with a proof from after the release, and from before the other payment.
 		behind := f.withholdProofsAfter(f.Nodes[1])
 		behind.IsPartitioned = true
-		f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
+		f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 1), outgoingPayments)
 		f.advanceSlots(2)
 		f.Nodes[0].SetBehavior(behind)
 		time.Sleep(10 * time.Second)

@@ -51,7 +51,7 @@ func (e *environment) checkFullHistory() (bool, error) {
 func (o *Outbox) ListDropped(ctx context.Context) ([]Payment, error) {
 	var isComplete bool
 	var scanner *storage.Scanner
-	err := o.execute(ctx, func() (err error) {
+	err := o.executeCommand(ctx, func() (err error) {
 		scanner = o.store.NewScanner(o.store.GetFile().(monitoredFile).File) // The loop does not wait for it.
 		isComplete, err = o.store.IsQueueComplete()
 		return err
@@ -65,7 +65,7 @@ func (o *Outbox) ListDropped(ctx context.Context) ([]Payment, error) {
 		return nil, o.wrapFileError(err)
 	}
 	var dropped []Payment
-	err = o.execute(ctx, func() error {
+	err = o.executeCommand(ctx, func() error {
 		for _, stored := range unfinalized {
 			results, _, err := o.findResults(stored.UETR)
 			if err != nil {

@@ -20,8 +20,8 @@ func TestFormat3OpensWholeAndPaysInVersion3(t *testing.T) {
 		queued[2].Digest[0], queued[2].ExpirySlot = 1, 900
 		others := slices.Concat(newPayments(12, 50, 1), newPayments(8, 60, 1), newPayments(1, 64, 1))
 		others[1].ExpirySlot = 900
-		chainWriter := f.open(f.newPath(), 0)
-		f.acknowledge(chainWriter, slices.Concat(finalized, others))
+		chainWriter := f.openOutbox(f.newPath(), 0)
+		f.sendUntilAcknowledged(chainWriter, slices.Concat(finalized, others))
 		f.requireNoError(chainWriter.Close())
 		f.advanceSlots(3)
 
@@ -44,7 +44,7 @@ func TestFormat3OpensWholeAndPaysInVersion3(t *testing.T) {
 		f.setEveryBehavior(sdktest.Behavior{})
 		f.Upgrade(types.Version2)
 		f.Upgrade(types.Version3)
-		f.finalize(box, queued)
+		f.sendUntilFinalized(box, queued)
 		f.requireConflictResult(box, cancelled)
 		f.requireReasons(8, "settled") // The unused claim is not sent.
 	})

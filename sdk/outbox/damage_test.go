@@ -55,10 +55,10 @@ func TestFlippedBitNeverMakesAPaymentNew(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 12)
-		box := f.open(path, 0)
-		f.finalize(box, batch[:6])
+		box := f.openOutbox(path, 0)
+		f.sendUntilFinalized(box, batch[:6])
 		f.requireNoError(box.WriteSnapshot())
-		f.finalize(box, batch[6:])
+		f.sendUntilFinalized(box, batch[6:])
 		f.requireNoError(box.Close())
 		content, refusedCount := f.readFile(path), 0
 		for offset := 0; offset < len(content); offset += 7 {
@@ -79,12 +79,12 @@ func TestCopyOfAFileInUseIsAnEarlierOutbox(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 40)
-		box := f.open(path, 0)
+		box := f.openOutbox(path, 0)
 		var versions [][]byte
 		for payments := range slices.Chunk(batch, 5) {
-			f.acknowledge(box, payments)
+			f.sendUntilAcknowledged(box, payments)
 			versions = append(versions, f.readFile(path))
-			f.finalize(box, payments)
+			f.sendUntilFinalized(box, payments)
 			f.requireNoError(box.WriteSnapshot())
 			versions = append(versions, f.readFile(path))
 		}
@@ -95,7 +95,7 @@ func TestCopyOfAFileInUseIsAnEarlierOutbox(t *testing.T) {
 			torn := slices.Concat(start, end[len(start):len(start)+random.IntN(len(end)-len(start)+1)])
 			restoredPath := f.writeFile(f.newPath(), torn)
 			f.requireNoError(f.checkKnown(restoredPath, batch))
-			restored := f.open(restoredPath, 1)
+			restored := f.openOutbox(restoredPath, 1)
 			_, err := f.trySend(restored, batch, outbox.StageFinalized)
 			f.requireNoError(errors.Join(err, restored.Close()))
 		}
@@ -107,13 +107,13 @@ func TestBackupKeepsTheQueueAndRefusesDamage(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 6)
-		box := f.open(path, 0)
-		f.finalize(box, batch[:3])
+		box := f.openOutbox(path, 0)
+		f.sendUntilFinalized(box, batch[:3])
 		f.requireNoError(box.WriteSnapshot())
-		f.acknowledge(box, batch[3:])
+		f.sendUntilAcknowledged(box, batch[3:])
 		var backup bytes.Buffer
 		f.requireNoError(outbox.Backup(path, &backup))
-		restored := f.open(f.writeFile(f.newPath(), backup.Bytes()), 0)
+		restored := f.openOutbox(f.writeFile(f.newPath(), backup.Bytes()), 0)
 		if queued, err := restored.ListQueued(); err != nil || !slices.Equal(queued, batch[3:]) {
 			f.t.Errorf("queued=%v and error=%v, expected %v", queued, err, batch[3:])
 		}
@@ -128,7 +128,7 @@ func TestReplacedFileStopsTheOutbox(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
-		box := f.open(path, 0)
+		box := f.openOutbox(path, 0)
 		f.requireNoError(os.Rename(f.copyFile(path, f.newPath()), path))
 		if _, err := box.Enqueue(f.t.Context(), newPayments(0, 0, 1)); err == nil || box.GetStatistics().Failure == nil {
 			f.t.Errorf("error=%v, expected that nothing is stored in a deleted file", err)
@@ -141,8 +141,8 @@ func (f *fixture) restoreFormat1() (path string, finalized, queued []outbox.Paym
 	finalized, queued = slices.Concat(newPayments(0, 0, 60), newPayments(4, 60, 5)), newPayments(0, 100, 5)
 	finalized[1].Amount, finalized[2].ExpirySlot, queued[4].ExpirySlot = math.MaxUint64, 1, 900
 	f.advanceSlots(2)
-	box := f.open(f.newPath(), 0)
-	f.acknowledge(box, finalized)
+	box := f.openOutbox(f.newPath(), 0)
+	f.sendUntilAcknowledged(box, finalized)
 	f.requireNoError(box.Close())
 	f.advanceSlots(3)
 	reader, err := gzip.NewReader(bytes.NewReader(f.readFile("testdata/format-1.db.gz")))
@@ -163,8 +163,8 @@ func TestFormat1IsMigratedWhole(t *testing.T) {
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, queued := f.restoreFormat1()
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true}) // Everything must come from the file.
-		f.requireNoError(f.open(path, 0).Close())
-		box := f.open(path, 0)
+		f.requireNoError(f.openOutbox(path, 0).Close())
+		box := f.openOutbox(path, 0)
 		if actual, err := box.ListQueued(); err != nil || !slices.Equal(actual, queued) {
 			f.t.Fatalf("queued=%v and error=%v, expected %v", actual, err, queued)
 		}
@@ -172,7 +172,7 @@ func TestFormat1IsMigratedWhole(t *testing.T) {
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 5})
-		f.finalize(box, queued)
+		f.sendUntilFinalized(box, queued)
 	})
 }
 
@@ -197,8 +197,8 @@ func TestFormat1KeepsNonceThatPrunedNodesCannotRestore(t *testing.T) {
 		if err := f.checkKnown(path, nil); !errors.Is(err, sdk.ErrHistoryUnavailable) || !bytes.Equal(f.readFile(path), content) {
 			f.t.Fatalf("error=%v, expected ErrHistoryUnavailable and an unchanged file", err)
 		}
-		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
-		f.finalize(f.open(path, 0), newPayments(0, 201, 1))
+		f.sendUntilFinalized(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
+		f.sendUntilFinalized(f.openOutbox(path, 0), newPayments(0, 201, 1))
 	})
 }
 
@@ -207,7 +207,7 @@ func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.checkKnown(path, finalized))
-		f.finalize(f.open(path, 0), finalized)
+		f.sendUntilFinalized(f.openOutbox(path, 0), finalized)
 	})
 }
 
@@ -243,7 +243,7 @@ func TestFormat1KeepsItsOwner(t *testing.T) {
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, _, _ := f.restoreFormat1()
 		f.requireNoError(os.Chown(path, 1234, 5678))
-		f.open(path, 0)
+		f.openOutbox(path, 0)
 		var status syscall.Stat_t
 		if err := syscall.Stat(path, &status); err != nil || status.Uid != 1234 || status.Gid != 5678 {
 			f.t.Errorf("uid=%d, gid=%d and error=%v, expected 1234 and 5678", status.Uid, status.Gid, err)
@@ -256,14 +256,14 @@ func TestNonceThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
 	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
-		f.requireNoError(f.open(path, 0).Close())
+		f.requireNoError(f.openOutbox(path, 0).Close())
 		f.advanceSlots(40)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 10})
-		box := f.open(path, 0)
+		box := f.openOutbox(path, 0)
 		f.requireGapRefusal(box, newPayments(0, 200, 1))
 		f.requireNoError(box.Close())
-		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
-		f.finalize(f.open(path, 0), slices.Concat(finalized[8:], newPayments(0, 201, 1)))
+		f.sendUntilFinalized(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
+		f.sendUntilFinalized(f.openOutbox(path, 0), slices.Concat(finalized[8:], newPayments(0, 201, 1)))
 	})
 }
 
@@ -271,15 +271,15 @@ func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 1, 3)
-		box := f.open(path, 0)
-		f.finalize(box, newPayments(0, 0, 1))
+		box := f.openOutbox(path, 0)
+		f.sendUntilFinalized(box, newPayments(0, 0, 1))
 		_, err := box.Enqueue(f.t.Context(), batch)
 		f.requireNoError(errors.Join(err, box.Close()))
 		f.requireNoError(outbox.DropQueue(path, f.GenesisRoot))
 		requireDropped := func(expected []outbox.Payment) {
 			f.t.Helper()
 			f.requireNoError(box.Close())
-			box = f.open(path, 0)
+			box = f.openOutbox(path, 0)
 			if dropped, err := box.ListDropped(f.t.Context()); err != nil || !slices.Equal(dropped, expected) {
 				f.t.Fatalf("dropped=%v and error=%v, expected %v", dropped, err, expected)
 			}
@@ -287,10 +287,10 @@ func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
 		}
 		requireDropped(batch)
 		requireDropped(batch)
-		f.finalize(box, newPayments(sdktest.MemberCount, 1, 1)) // Another account pays the first UETR.
-		f.acknowledge(box, batch[1:2])
+		f.sendUntilFinalized(box, newPayments(sdktest.MemberCount, 1, 1)) // Another account pays the first UETR.
+		f.sendUntilAcknowledged(box, batch[1:2])
 		requireDropped(batch[2:])
-		f.finalize(box, batch[1:])
+		f.sendUntilFinalized(box, batch[1:])
 		requireDropped(nil)
 		f.requireNoError(box.Close())
 		content := f.readFile(path)

@@ -85,7 +85,7 @@ func (d *delivery) getProgress() Progress {
 	return progress
 }
 
-func (d *delivery) finish(err error) {
+func (d *delivery) finishDelivery(err error) {
 	if d.isFinished {
 		return
 	}
@@ -182,7 +182,7 @@ func (d *delivery) checkFailures() {
 		}
 		failure = cmp.Or(failure, queueFailure)
 	}
-	d.finish(failure)
+	d.finishDelivery(failure)
 }
 
 // Deliver sends enqueued payments, after those queued before them by the same senders, and returns when all
@@ -247,7 +247,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			return d.yieldResults, d.err
 		case <-ticks:
 			var progress Progress
-			if err := o.update(deferred, func() { progress = d.getProgress() }); err == nil { // Otherwise another case follows.
+			if err := o.updateState(deferred, func() { progress = d.getProgress() }); err == nil { // Otherwise another case follows.
 				onProgress(progress)
 			}
 		}
@@ -276,7 +276,7 @@ func (t *deliveryTracker) startDelivery(ctx context.Context, d *delivery, isRele
 	}
 	d.unwatchContext = context.AfterFunc(ctx, func() {
 		cause := t.describeTimeout(ctx)
-		_ = t.update(t.ctx, func() { d.finish(cause) }) // If the outbox has stopped, so has the call.
+		_ = t.updateState(t.ctx, func() { d.finishDelivery(cause) }) // If the outbox has stopped, so has the call.
 	})
 	onlyThis := &deliveryList{delivery: d} // Shared by the entries that have no other.
 	for _, e := range d.entries {
@@ -296,7 +296,7 @@ func (t *deliveryTracker) startDelivery(ctx context.Context, d *delivery, isRele
 		}
 	}
 	if d.getProgress().GetCount(d.stage) == len(d.batch) {
-		d.finish(nil)
+		d.finishDelivery(nil)
 	}
 	return nil
 }
@@ -304,7 +304,7 @@ func (t *deliveryTracker) startDelivery(ctx context.Context, d *delivery, isRele
 // failDeliveries ends every waiting call with an error that a retry would repeat.
 func (t *deliveryTracker) failDeliveries(cause error) {
 	for _, d := range t.listDeliveries() {
-		d.finish(cause)
+		d.finishDelivery(cause)
 	}
 }
 

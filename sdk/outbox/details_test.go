@@ -35,18 +35,18 @@ func TestDigestDistinguishesPaymentsWithOneUETR(t *testing.T) {
 		firstPath, secondPath := f.newPath(), f.newPath()
 		requireConflict := func(path string) {
 			f.t.Helper()
-			if _, err := f.open(path, 0).Check(f.t.Context(), newDigestBatch(2)); !errors.Is(err, outbox.ErrConflict) {
+			if _, err := f.openOutbox(path, 0).Check(f.t.Context(), newDigestBatch(2)); !errors.Is(err, outbox.ErrConflict) {
 				f.t.Fatalf("Check gave error=%v, expected ErrConflict", err)
 			}
-			f.requireConflict(f.open(path, 0), newDigestBatch(2))
+			f.requireConflict(f.openOutbox(path, 0), newDigestBatch(2))
 		}
-		_, err := f.open(firstPath, 0).Enqueue(f.t.Context(), newDigestBatch(1))
+		_, err := f.openOutbox(firstPath, 0).Enqueue(f.t.Context(), newDigestBatch(1))
 		f.requireNoError(err)
 		backupPath := f.copyFile(firstPath, f.newPath())
 		for _, path := range []string{firstPath, secondPath, backupPath} {
 			requireConflict(path)
-			f.finalize(f.open(path, 0), newDigestBatch(0))
-			f.finalize(f.open(path, 0), newDigestBatch(1))
+			f.sendUntilFinalized(f.openOutbox(path, 0), newDigestBatch(0))
+			f.sendUntilFinalized(f.openOutbox(path, 0), newDigestBatch(1))
 			requireConflict(path)
 		}
 	})
@@ -56,8 +56,8 @@ func TestDigestDistinguishesPaymentsWithOneUETR(t *testing.T) {
 func TestTagHasDocumentedValue(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		box, batch := f.open(f.newPath(), 0), newDigestBatch(1)
-		result := f.finalize(box, batch)[0]
+		box, batch := f.openOutbox(f.newPath(), 0), newDigestBatch(1)
+		result := f.sendUntilFinalized(box, batch)[0]
 		genesisRoot := f.NewPool(0, f.Network).GetGenesisRoot()
 		key := sha256.Sum256(ed25519.Sign(f.GetAccountKey(0), append([]byte("puddlewick/1/details-tag"), genesisRoot[:]...)))
 		computeMAC := func(parts ...[]byte) uint64 {
@@ -76,14 +76,14 @@ func TestTagHasDocumentedValue(t *testing.T) {
 func TestRotatedKeyLeavesDetailsUnverified(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		first := f.open(f.newPath(), 0)
-		f.finalize(first, newDigestBatch(1))
+		first := f.openOutbox(f.newPath(), 0)
+		f.sendUntilFinalized(first, newDigestBatch(1))
 		f.RotateAccountKey(0)
 		keys := &keysWithout{Keys: f.Network}
 		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
 		f.keys = keys
-		f.finalize(first, newDigestBatch(1))
-		second := f.open(f.newPath(), 0)
+		f.sendUntilFinalized(first, newDigestBatch(1))
+		second := f.openOutbox(f.newPath(), 0)
 		for _, digest := range []byte{2, 2, 1} {
 			f.requireFinalStatus(second, newDigestBatch(digest), outbox.StatusUnverified)
 		}
@@ -94,10 +94,10 @@ func TestQueuedPaymentIsComparedWithAnotherOutboxTransfer(t *testing.T) {
 	t.Parallel()
 	for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusSettled, sdk.StatusRejected} {
 		runFixture(t, func(f *fixture) {
-			second := f.open(f.newPath(), 0)
+			second := f.openOutbox(f.newPath(), 0)
 			_, err := second.Check(f.t.Context(), newDigestBatch(1))
 			f.requireNoError(err)
-			f.acknowledge(f.open(f.newPath(), 0), newDigestBatch(byte(paidDigest)))
+			f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), newDigestBatch(byte(paidDigest)))
 			f.requireFinalStatus(second, newDigestBatch(1), expected)
 		})
 	}

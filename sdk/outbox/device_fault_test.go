@@ -76,7 +76,7 @@ func TestSlowDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 		f.requireNoError(err)
 		time.Sleep(5 * time.Second)
 		startTime := time.Now()
-		f.acknowledge(box, newPayments(sdktest.MemberCount, 1000, 1))
+		f.sendUntilAcknowledged(box, newPayments(sdktest.MemberCount, 1000, 1))
 		if duration := time.Since(startTime); duration > 4*time.Second {
 			f.t.Errorf("a key in memory waited %s, expected at most 4s", duration)
 		}
@@ -87,7 +87,7 @@ func TestFailedSignatureKeepsTheOthers(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{latency: 10 * time.Millisecond, failurePeriod: 50})
-		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 300))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newPayments(0, 0, 300))
 	})
 }
 
@@ -119,7 +119,7 @@ func TestOneFailureAfterASlowNodeIsNoOutage(t *testing.T) {
 				return f.RoundTrip(request)
 			}))})
 		defer f.runHealthySlots()()
-		f.acknowledge(box, newDigestBatch(1))
+		f.sendUntilAcknowledged(box, newDigestBatch(1))
 	})
 }
 
@@ -141,18 +141,18 @@ func TestHungKeySearchDoesNotDelayOtherAccounts(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPaymentPerAccount(0)
 		stop := f.runHealthySlots()
-		first := f.open(path, 0)
+		first := f.openOutbox(path, 0)
 		_, err := first.Enqueue(f.t.Context(), batch)
 		f.requireNoError(errors.Join(err, first.Close()))
 		startTime := time.Now()
 		f.keys = hungKeySearch{f.keys, startTime.Add(time.Minute)}
 		box := f.openWith(path, outbox.Options{DeliverAll: true})
-		f.acknowledge(box, batch[len(batch)-1:])
+		f.sendUntilAcknowledged(box, batch[len(batch)-1:])
 		if duration := time.Since(startTime); duration > 4*time.Second {
 			f.t.Errorf("a working key waited %s, expected at most 4s", duration)
 		}
 		time.Sleep(time.Minute)
 		stop()
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }

@@ -56,7 +56,7 @@ func (s *submitter) startDeviceJob(q *senderQueue, signer *accountSigner, start 
 			}
 		})
 		release()
-		_ = s.update(s.ctx, func() { // It fails only if the outbox has stopped.
+		_ = s.updateState(s.ctx, func() { // It fails only if the outbox has stopped.
 			q.hasDeviceJob = false
 			for index, item := range b.items { // Also after an error, or a device that often fails would complete no job.
 				if signature := b.transfers[index].Signature; signature != (types.EdSignature{}) {
@@ -94,7 +94,7 @@ func (s *submitter) startKeyJob(q *senderQueue) {
 		})
 		reportProgress()
 		release()
-		_ = s.update(s.ctx, func() { // It fails only if the outbox has stopped.
+		_ = s.updateState(s.ctx, func() { // It fails only if the outbox has stopped.
 			q.hasDeviceJob = false
 			switch {
 			case s.ctx.Err() != nil:

@@ -64,7 +64,7 @@ func (s *submitter) submitBatches(ctx context.Context) error {
 	for {
 		isIdle, err := sdk.Call(ctx, s.nodes, func(client *sdk.Client) (bool, error) { return s.dispatchBatches(ctx, client) })
 		if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
-			_ = s.update(ctx, func() { s.gate.timing.passTime = time.Time{} }) // The caller gets the error of the batch.
+			_ = s.updateState(ctx, func() { s.gate.timing.passTime = time.Time{} }) // The caller gets the error of the batch.
 		}
 		if err != nil || isIdle {
 			return err
@@ -80,7 +80,7 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 	for inFlightCount, isOpen := 0, true; ; {
 		var batches []*batch
 		var overlap <-chan time.Time
-		err := s.update(ctx, func() {
+		err := s.updateState(ctx, func() {
 			s.endBatch(ended)
 			if isOpen {
 				s.session.useNode(client)

@@ -19,7 +19,7 @@ func (f *fixture) enqueuePayments(box *outbox.Outbox, batch []outbox.Payment) {
 
 func (f *fixture) requireStoredQueue(path string, expected []outbox.Payment) {
 	f.t.Helper()
-	if queued, err := f.open(path, 0).ListQueued(); err != nil || !slices.Equal(queued, expected) {
+	if queued, err := f.openOutbox(path, 0).ListQueued(); err != nil || !slices.Equal(queued, expected) {
 		f.t.Fatalf("%d payments are queued and error=%v, expected %d", len(queued), err, len(expected))
 	}
 }
@@ -74,7 +74,7 @@ func TestFailedWriteQueuesNothing(t *testing.T) {
 		var disk outbox.FaultyDisk
 		path, batch := f.newPath(), newPayments(0, 0, 3700)
 		box := f.openWith(path, disk.GetOptions())
-		f.finalize(box, batch[:2700])
+		f.sendUntilFinalized(box, batch[:2700])
 		// The next 1,000 payments fit, and the snapshot that they cause does not.
 		disk.SetFaults(outbox.DiskFaults{CapacityBytes: int64(len(f.readFile(path)) + 70_000)})
 		if _, err := box.Enqueue(f.t.Context(), batch[2700:]); !errors.Is(err, syscall.ENOSPC) {
@@ -103,7 +103,7 @@ func TestRepeatedBindDigestsWaitsForFsync(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		box := f.openWith(f.newPath(), disk.GetOptions())
-		f.finalize(box, newDigestBatch(0))
+		f.sendUntilFinalized(box, newDigestBatch(0))
 		resume, results := make(chan error), make(chan error, 2)
 		disk.SetFaults(outbox.DiskFaults{OnSync: func() error { return <-resume }})
 		for range 2 {
@@ -128,7 +128,7 @@ func TestOpenReportsNoEarlierResult(t *testing.T) {
 					finalCount++
 				}
 			}})
-			f.finalize(box, newPayments(0, number, 1))
+			f.sendUntilFinalized(box, newPayments(0, number, 1))
 			f.requireNoError(box.Close())
 		}
 		if finalCount != 3 {

@@ -87,7 +87,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 		return nil
 	}
 	members := slices.Collect(maps.Keys(a.staleMembers))
-	err := a.update(ctx, func() {
+	err := a.updateState(ctx, func() {
 		for _, member := range members {
 			a.outgoing.followMember(member)
 		}
@@ -110,7 +110,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return a.update(ctx, func() {
+	return a.updateState(ctx, func() {
 		for _, member := range members {
 			a.checkedMembers = setElement(a.checkedMembers, member, true)
 			if a.gapError == nil {

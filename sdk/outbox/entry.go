@@ -115,7 +115,7 @@ func (e *entry) setStage(stage Stage) {
 		d.counts[previous]--
 		d.counts[stage]++
 		if d.getProgress().GetCount(d.stage) == len(d.batch) {
-			d.finish(nil)
+			d.finishDelivery(nil)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 // WriteSnapshot lets a test reach the index on disk with a few payments.
 func (o *Outbox) WriteSnapshot() error {
 	var synced <-chan struct{}
-	err := o.execute(o.ctx, func() error {
+	err := o.executeCommand(o.ctx, func() error {
 		synced = o.requestSync()
 		return o.store.WriteSnapshot()
 	})
@@ -28,12 +28,12 @@ func (o *Outbox) WriteSnapshot() error {
 
 // EnqueueUnchecked queues payment without comparing it with the records.
 func (o *Outbox) EnqueueUnchecked(payment Payment) error {
-	return o.update(o.ctx, func() { o.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(payment)})) })
+	return o.updateState(o.ctx, func() { o.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(payment)})) })
 }
 
 // FillBranchCache gives the head maxBranchLength unfinalized ancestors in the cache. Real blocks would take minutes to build.
 func (o *Outbox) FillBranchCache() error {
-	return o.update(o.ctx, func() {
+	return o.updateState(o.ctx, func() {
 		view := *o.head.branch[len(o.head.branch)-1]
 		var branch []*blockView
 		for index := range maxBranchLength + 1 {
@@ -48,7 +48,7 @@ func (o *Outbox) FillBranchCache() error {
 
 // EvictIdleSigners does what maxIdleSigners further senders would cause.
 func (o *Outbox) EvictIdleSigners() error {
-	return o.update(o.ctx, func() { o.supervisor.sequencer.evictIdleSigners(0) })
+	return o.updateState(o.ctx, func() { o.supervisor.sequencer.evictIdleSigners(0) })
 }
 
 // DeriveClaimUETR is deriveClaimUETR.

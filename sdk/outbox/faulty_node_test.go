@@ -33,7 +33,7 @@ func TestFalseRejectionIsNotAResult(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/members/", `"status":"settled"`, `"status":"rejected","reason":"insufficient_funds"`))
-		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newPayments(0, 0, 3))
 	})
 }
 
@@ -41,9 +41,9 @@ func TestSettlementOfAWithheldTransferIsNotAResult(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(3)
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 1, 1)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 1, 1)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
-		f.acknowledge(box, batch)
+		f.sendUntilAcknowledged(box, batch)
 		f.advanceSlots(2)
 		transfer := types.Transfer{Recipient: batch[0].Recipient, Amount: batch[0].Amount, ExpirySlot: math.MaxUint64, Reference: batch[0].UETR}
 		item, err := json.Marshal(sdk.NewFeedItem(transfer, f.GetFinalizedChain()[3].Block.Header, 0, types.ResultSettled))
@@ -51,8 +51,8 @@ func TestSettlementOfAWithheldTransferIsNotAResult(t *testing.T) {
 		behavior := replaceInResponses("/members/", `"data":\[\]`, `"data":[`+string(item)+`]`)
 		behavior.WithholdsTransfers = true
 		f.Nodes[0].SetBehavior(behavior)
-		f.finalize(box, batch)
-		f.finalize(box, newPayments(0, 2, 1))
+		f.sendUntilFinalized(box, batch)
+		f.sendUntilFinalized(box, newPayments(0, 2, 1))
 	})
 }
 
@@ -60,7 +60,7 @@ func TestUnfinalizedAnswerIsNeverReportedAsAResult(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/v1/transfers", `"status":"pending"`, `"status":"rejected"`))
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 1)
 		_, err := box.Enqueue(f.t.Context(), batch)
 		f.requireNoError(err)
 		ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
@@ -75,10 +75,10 @@ func TestWrongMemberOfASenderIsCorrected(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/accounts/", `"member":"0"`, `"member":"3"`))
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 2)
-		f.acknowledge(box, batch)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 2)
+		f.sendUntilAcknowledged(box, batch)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }
 
@@ -90,11 +90,11 @@ func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				f.advanceSlots(4)
 				batch := newPayments(0, 1, 1)
-				f.finalize(f.open(f.newPath(), 0), batch)
+				f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 				f.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 8})
 				f.Nodes[1].SetBehavior(sdktest.Behavior{EarliestSlot: 8})
 				f.Nodes[2].SetBehavior(behavior)
-				box := f.open(f.newPath(), 0)
+				box := f.openOutbox(f.newPath(), 0)
 				batch[0].Sender = sdktest.MemberCount
 				ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 				defer cancel()
@@ -122,7 +122,7 @@ func TestNodeThatWithholdsProofsIsLeft(t *testing.T) {
 			}
 			return body
 		}})
-		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newPayments(0, 0, 3))
 	})
 }
 
@@ -135,7 +135,7 @@ func TestAlteredBlockIsNotAResult(t *testing.T) {
 			}
 			return body
 		}})
-		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newPayments(0, 0, 3))
 	})
 }
 
@@ -144,13 +144,13 @@ func TestOmissionFromOldHistoryIsDetected(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 1)
-		f.finalize(f.open(f.newPath(), 0), batch)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 		f.advanceSlots(40)
 		f.Nodes[0].SetBehavior(replaceInResponses("/members/", `"data":\[.*\]`, `"data":[]`))
 		results, err := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}}).Lookup(f.t.Context(), batch[0].UETR)
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
-		f.finalize(f.open(f.newPath(), 0), batch)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 	})
 }
 
@@ -162,7 +162,7 @@ func TestNodeCannotReorderTheQueue(t *testing.T) {
 		last := batch[2]
 		unsigned := types.SignedTransfer{Transfer: types.Transfer{Recipient: last.Recipient, Amount: last.Amount, ExpirySlot: math.MaxUint64, Reference: last.UETR}}
 		f.inventQueue(unsigned)
-		for index, result := range f.finalize(f.open(f.newPath(), 0), batch) {
+		for index, result := range f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch) {
 			if result.ID.Nonce() != uint64(index) {
 				f.t.Errorf("payment %d has nonce=%d, expected the order of the batch", index, result.ID.Nonce())
 			}

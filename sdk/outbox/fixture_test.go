@@ -90,7 +90,7 @@ func (f *fixture) openWith(path string, options outbox.Options) *outbox.Outbox {
 	return box
 }
 
-func (f *fixture) open(path string, node int) *outbox.Outbox {
+func (f *fixture) openOutbox(path string, node int) *outbox.Outbox {
 	f.t.Helper()
 	return f.openThrough(path, node, f.Network)
 }
@@ -123,7 +123,7 @@ func (f *fixture) trySend(box *outbox.Outbox, batch []outbox.Payment, stage outb
 	return box.Deliver(ctx, batch, stage, nil)
 }
 
-func (f *fixture) acknowledge(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
+func (f *fixture) sendUntilAcknowledged(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
 	f.t.Helper()
 	results, err := f.trySend(box, batch, outbox.StageAcknowledged)
 	f.requireNoError(err)
@@ -132,8 +132,8 @@ func (f *fixture) acknowledge(box *outbox.Outbox, batch []outbox.Payment) []outb
 
 func (f *fixture) runHealthySlots() (stop func()) { return f.RunSlots(func(int) { f.Advance() }) }
 
-// finalize sends a batch on a healthy network, and checks the results against the chain.
-func (f *fixture) finalize(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
+// sendUntilFinalized sends a batch on a healthy network, and checks the results against the chain.
+func (f *fixture) sendUntilFinalized(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
 	f.t.Helper()
 	defer f.runHealthySlots()()
 	results, err := f.trySend(box, batch, outbox.StageFinalized)

@@ -10,7 +10,7 @@ import (
 // followNodes runs the goroutines that talk to nodes. It starts when the first member is followed.
 func (o *Outbox) followNodes() {
 	// The replay of the file may have started this goroutine. No proof may be verified before initializeState has set the pin.
-	if o.update(o.ctx, func() {}) != nil {
+	if o.updateState(o.ctx, func() {}) != nil {
 		return
 	}
 	o.head.subscribedNode.Store(o.nodes.GetCurrent())
@@ -18,9 +18,9 @@ func (o *Outbox) followNodes() {
 	defer stop()
 	o.incoming.trigger.notify()
 	for trigger, task := range map[signal]func(context.Context) error{
-		o.outgoing.trigger:         o.outgoing.task.run,
-		o.incoming.trigger:         o.incoming.task.run,
-		o.head.trigger:             o.head.task.run,
+		o.outgoing.trigger:         o.outgoing.task.runTask,
+		o.incoming.trigger:         o.incoming.task.runTask,
+		o.head.trigger:             o.head.task.runTask,
 		o.scheduler.trigger:        o.submitter.submitBatches,
 		o.answers.repairSignal:     o.answers.readBehindAccounts,
 		o.session.contentionSignal: o.session.joinCompetitor,
@@ -28,7 +28,7 @@ func (o *Outbox) followNodes() {
 	} {
 		o.goroutines.Go(func() { o.repeatTask(trigger, task) })
 	}
-	o.goroutines.Go(func() { o.pollGaps(o.outgoing.gapTask.run) })
+	o.goroutines.Go(func() { o.pollGaps(o.outgoing.gapTask.runTask) })
 	o.goroutines.Go(func() { o.pollGaps(o.incoming.readGaps) })
 	o.goroutines.Go(o.lag.monitorResults)
 	o.supervisor.superviseQueues()
@@ -60,8 +60,8 @@ func (o *Outbox) repeatTask(trigger signal, task func(context.Context) error) {
 		err := o.nodes.Retry(o.ctx, o.warnings.addRetry, func() error { return task(o.ctx) })
 		if err != nil && o.ctx.Err() == nil {
 			o.warnings.addWarning("the nodes refuse this outbox", err)
-			_ = o.update(o.ctx, func() { o.deliveries.failDeliveries(err) }) // If the outbox has stopped, so have the calls.
-			_ = sdk.Sleep(o.ctx, o.slotDuration)                             // The loop tests the context.
+			_ = o.updateState(o.ctx, func() { o.deliveries.failDeliveries(err) }) // If the outbox has stopped, so have the calls.
+			_ = sdk.Sleep(o.ctx, o.slotDuration)                                  // The loop tests the context.
 			trigger.notify()
 		}
 	}

@@ -29,8 +29,8 @@ var (
 )
 
 func (f *fixture) payAndAge() {
-	box := f.open(f.newPath(), 0)
-	f.finalize(box, slices.Concat(outgoingPayments, incomingPayments))
+	box := f.openOutbox(f.newPath(), 0)
+	f.sendUntilFinalized(box, slices.Concat(outgoingPayments, incomingPayments))
 	f.requireNoError(box.Close())
 	f.advanceSlots(30)
 }
@@ -71,7 +71,7 @@ func TestBackfillingNodeIsAwaited(t *testing.T) {
 		f.requireEnqueueTimeout(box, repeatedPayments)
 		f.Nodes[1].SetBehavior(sdktest.Behavior{})
 		f.requireConflict(box, repeatedPayments)
-		f.finalize(box, slices.Concat(outgoingPayments, unpaidPayments))
+		f.sendUntilFinalized(box, slices.Concat(outgoingPayments, unpaidPayments))
 	})
 }
 
@@ -79,19 +79,19 @@ func TestPrunedTransferBlocksNewPaymentsUntilItIsRead(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
-		current := f.open(f.newPath(), 0)
+		current := f.openOutbox(f.newPath(), 0)
 		f.requireConflict(current, repeatedPayments)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		f.requireGapRefusal(box, repeatedPayments)
 
 		// A transfer after the gap has its result, and continues the tip once the gap is read.
 		later := newPayments(0, 2, 1)
-		f.finalize(current, later)
-		f.finalize(box, later)
+		f.sendUntilFinalized(current, later)
+		f.sendUntilFinalized(box, later)
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
 		f.requireConflict(box, repeatedPayments)
-		f.finalize(box, slices.Concat(newPayments(0, 1, 3), unpaidPayments))
+		f.sendUntilFinalized(box, slices.Concat(newPayments(0, 1, 3), unpaidPayments))
 	})
 }
 
@@ -99,21 +99,21 @@ func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
 	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		path := f.newPath()
-		box := f.open(path, 0)
+		box := f.openOutbox(path, 0)
 		_, err := box.Enqueue(f.t.Context(), unpaidPayments)
 		f.requireNoError(errors.Join(err, box.Close()))
 		repeatedPath, otherMemberPayments := f.newPath(), newPayments(2, 31, 1)
-		box = f.open(repeatedPath, 0)
+		box = f.openOutbox(repeatedPath, 0)
 		_, err = box.Enqueue(f.t.Context(), slices.Concat(repeatedPayments, otherMemberPayments))
 		f.requireNoError(errors.Join(err, box.Close()))
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
-		box = f.open(repeatedPath, 0)
+		box = f.openOutbox(repeatedPath, 0)
 		for range 2 {
 			f.requireGapRefusal(box, repeatedPayments)
 		}
-		f.finalize(box, otherMemberPayments)
-		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), unpaidPayments)
+		f.sendUntilFinalized(box, otherMemberPayments)
+		f.sendUntilFinalized(f.openWith(path, outbox.Options{AllowHistoryGap: true}), unpaidPayments)
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
 		f.requireConflictResult(box, repeatedPayments)
 	})
@@ -126,7 +126,7 @@ func TestNodeAtTheGenesisDoesNotClearAGap(t *testing.T) {
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
 		path := f.newPath()
 		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
-		f.finalize(box, unpaidPayments)
+		f.sendUntilFinalized(box, unpaidPayments)
 		f.requireNoError(box.Close())
 
 		empty := sdktest.NewNetwork(1, 1)
@@ -135,7 +135,7 @@ func TestNodeAtTheGenesisDoesNotClearAGap(t *testing.T) {
 		f.requireLookup(box, outgoingPayments, sdk.ErrInconclusive)
 		f.requireNoError(box.Close())
 		f.setEveryBehavior(sdktest.Behavior{})
-		f.requireConflict(f.open(path, 0), repeatedPayments)
+		f.requireConflict(f.openOutbox(path, 0), repeatedPayments)
 	})
 }
 
@@ -144,8 +144,8 @@ func TestFirstNodeIsNotOwnByDefault(t *testing.T) {
 	runOnVersion2(t, func(f *fixture) {
 		f.advanceSlots(3)
 		withholding := f.withholdLaterProofs()
-		first := f.open(f.newPath(), 0)
-		f.finalize(first, outgoingPayments)
+		first := f.openOutbox(f.newPath(), 0)
+		f.sendUntilFinalized(first, outgoingPayments)
 		f.requireNoError(first.Close())
 		f.sleepUntilSlot(uint64(len(f.GetFinalizedChain())) - 1)
 		f.Nodes[0].SetBehavior(withholding)
@@ -154,7 +154,7 @@ func TestFirstNodeIsNotOwnByDefault(t *testing.T) {
 		f.requireEnqueueTimeout(box, repeatedPayments)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
 		f.requireConflict(box, repeatedPayments)
-		f.acknowledge(box, unpaidPayments)
+		f.sendUntilAcknowledged(box, unpaidPayments)
 	})
 }
 
@@ -188,7 +188,7 @@ func TestFormat1WithSkippedHistoryIsRepaired(t *testing.T) {
 			return err
 		})
 		f.requireNoError(errors.Join(err, database.Close()))
-		f.requireConflict(f.open(path, 0), newPayments(8, 60, 1))
+		f.requireConflict(f.openOutbox(path, 0), newPayments(8, 60, 1))
 	})
 }
 
@@ -208,7 +208,7 @@ func TestFormat2WithGapsIsRepaired(t *testing.T) {
 			f.requireLookup(box, incomingPayments, nil)
 			f.requireNoError(box.Close())
 		}
-		f.finalize(f.open(path, 0), unpaidPayments)
+		f.sendUntilFinalized(f.openOutbox(path, 0), unpaidPayments)
 	})
 }
 
@@ -216,13 +216,13 @@ func TestIncomingGapIsReadOnceANodeHasIt(t *testing.T) {
 	t.Parallel()
 	for expected, isBackfilling := range map[sdk.Code]bool{sdk.ErrInconclusive: true, sdk.ErrHistoryUnavailable: false} {
 		runFixture(t, func(f *fixture) {
-			f.finalize(f.open(f.newPath(), 0), incomingPayments)
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), incomingPayments)
 			f.advanceSlots(30)
 			f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot, IsBackfilling: isBackfilling})
 			path, options := f.newPath(), outbox.Options{Members: []uint64{0}}
 			box := f.openWith(path, options)
 			later := newPayments(2, 8, 1)
-			f.finalize(f.open(f.newPath(), 0), later)
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), later)
 			time.Sleep(time.Minute)
 			_, err := box.LookupFiltered(f.t.Context(), later[0].UETR, outbox.Filter{IsIncoming: true, Sender: &later[0].Sender})
 			f.requireNoError(err)
@@ -248,7 +248,7 @@ func TestFalseEarliestSlotSkipsNoIncomingPayment(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.requireNoError(box.Close())
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		f.finalize(f.open(f.newPath(), 0), incomingPayments)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), incomingPayments)
 		f.requireLookup(f.openWith(path, outbox.Options{Members: []uint64{0}}), incomingPayments, nil)
 	})
 }
@@ -257,21 +257,21 @@ func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
-		current, later := f.open(f.newPath(), 0), newPayments(0, 2, 2)
+		current, later := f.openOutbox(f.newPath(), 0), newPayments(0, 2, 2)
 		f.requireConflict(current, repeatedPayments)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
 		path := f.newPath()
 		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
 		_, err := box.Enqueue(f.t.Context(), later[1:])
 		f.requireNoError(err)
-		f.finalize(current, later)
+		f.sendUntilFinalized(current, later)
 		f.requireNoError(box.CatchUp(f.t.Context()))
 		f.requireConflict(box, newPayments(sdktest.MemberCount, 2, 1))
-		for _, box := range []*outbox.Outbox{box, f.open(path, 0)} {
+		for _, box := range []*outbox.Outbox{box, f.openOutbox(path, 0)} {
 			if queued, err := box.ListQueued(); err != nil || len(queued) > 0 {
 				f.t.Fatalf("queued=%v and error=%v, expected an empty queue", queued, err)
 			}
-			f.finalize(box, later)
+			f.sendUntilFinalized(box, later)
 		}
 	})
 }
@@ -284,7 +284,7 @@ func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
 		path, options := f.newPath(), outbox.Options{AllowHistoryGap: true}
 		for index := range 3 {
 			box := f.openWith(path, options)
-			f.finalize(box, newPayments(sdktest.MemberCount, 7+index, 1))
+			f.sendUntilFinalized(box, newPayments(sdktest.MemberCount, 7+index, 1))
 			if index == 1 {
 				f.requireNoError(box.WriteSnapshot())
 			}
@@ -292,7 +292,7 @@ func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
 			f.Nodes[2].SetBehavior(sdktest.Behavior{IsDown: true})
 		}
 		f.requireEnqueueTimeout(f.openWith(f.newPath(), options), repeatedPayments) // No node has confirmed this file's gap.
-		f.requireEnqueueTimeout(f.open(f.copyFile(path, f.newPath()), 0), repeatedPayments)
+		f.requireEnqueueTimeout(f.openOutbox(f.copyFile(path, f.newPath()), 0), repeatedPayments)
 		f.Nodes[2].SetBehavior(sdktest.Behavior{EarliestSlot: prunedSlot, IsBackfilling: true})
 		box := f.openWith(path, options)
 		f.requireEnqueueTimeout(box, repeatedPayments)
@@ -315,12 +315,12 @@ func TestQueuedPaymentOfAnAccountInTheGapIsNotPending(t *testing.T) {
 			f.t.Errorf("error=%v for a further payment of that account, expected ErrHistoryUnavailable", err)
 		}
 		f.enqueuePayments(box, unpaidPayments)
-		for _, reader := range []*outbox.Outbox{box, f.open(path, 0)} {
+		for _, reader := range []*outbox.Outbox{box, f.openOutbox(path, 0)} {
 			f.requireLookup(reader, outgoingPayments, sdk.ErrHistoryUnavailable)
 			f.requireLookup(reader, unpaidPayments, nil)
 		}
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
-		f.finalize(box, slices.Concat(outgoingPayments, later))
+		f.sendUntilFinalized(box, slices.Concat(outgoingPayments, later))
 	})
 }
 

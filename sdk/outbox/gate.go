@@ -44,7 +44,7 @@ func (g *sendGate) checkHistory(ctx context.Context, members []uint64, requestTi
 		return err
 	}
 	var coverage, unattempted sdk.Coverage
-	err := g.update(ctx, func() {
+	err := g.updateState(ctx, func() {
 		coverage = g.outgoing.getCoverage(members, requestTime, g.outgoing.isGapAccepted)
 		unattempted = g.outgoing.getCoverage(members, requestTime, gapAttempt.isFinal)
 		for _, member := range members {
@@ -135,7 +135,7 @@ func (g *sendGate) readForGatedQueues(ctx context.Context) error {
 	for {
 		var member uint64
 		var requestTime time.Time
-		err := g.update(ctx, func() {
+		err := g.updateState(ctx, func() {
 			for _, q := range g.gated {
 				q.failure = cmp.Or(q.failure, gapErrors[g.getQueueMember(q)])
 			}

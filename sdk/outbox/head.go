@@ -43,7 +43,7 @@ type headReader struct {
 func (h *headReader) readHead(ctx context.Context) error {
 	var members memberSet
 	var finalized sdk.BlockID
-	err := h.update(ctx, func() { members, finalized = h.outgoing.followed, h.outgoing.finalized })
+	err := h.updateState(ctx, func() { members, finalized = h.outgoing.followed, h.outgoing.finalized })
 	if err != nil || finalized.Root == (types.Root{}) {
 		return err // handleReadEnd calls for the head again.
 	}
@@ -56,7 +56,7 @@ func (h *headReader) readHead(ctx context.Context) error {
 			return struct{}{}, err
 		}
 		h.outgoing.views.setViews(branch)
-		return struct{}{}, h.update(ctx, func() { h.setBranch(branch) })
+		return struct{}{}, h.updateState(ctx, func() { h.setBranch(branch) })
 	})
 	return err
 }

@@ -53,7 +53,7 @@ func (m *missingHistory) hasSender(sender uint64) bool {
 // with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
 func (r *outgoingReader) skipToCheckpoint(ctx context.Context) error {
 	var members memberSet
-	err := r.update(ctx, func() {
+	err := r.updateState(ctx, func() {
 		members = r.followed
 		r.observer.handleSkipStart()
 	})
@@ -101,7 +101,7 @@ func (r *outgoingReader) readCheckpointNonces(ctx context.Context, client *sdk.C
 // and the queued payments of the accounts that sent nothing in that time get their results.
 func (r *outgoingReader) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
 	var initial storage.Member
-	err := r.update(ctx, func() { initial = r.store.GetMember(missing.member) })
+	err := r.updateState(ctx, func() { initial = r.store.GetMember(missing.member) })
 	skipped := sdk.PositionRange{From: getFirstUnread(initial.NextOutgoing), End: missing.last.GetSuccessor()}
 	if err != nil || skipped.IsEmpty() {
 		return err
@@ -116,7 +116,7 @@ func (r *outgoingReader) skipMemberToCheckpoint(ctx context.Context, missing *mi
 		return err
 	}
 	hasGap := err != nil && len(missing.ranges) > 0
-	return r.update(ctx, func() {
+	return r.updateState(ctx, func() {
 		state := r.store.GetMember(missing.member)
 		if !initial.OutgoingGap.IsEmpty() && state.OutgoingGap.IsEmpty() { // As in markRead, the blocks are read again.
 			return
@@ -165,7 +165,7 @@ func (r *outgoingReader) readMissingHistory(ctx context.Context, missing *missin
 // readHintedBlocks uses the node's feed only to find blocks. It takes the transfers from the proved blocks.
 func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet) error {
 	next := endOfChain
-	err := r.update(ctx, func() {
+	err := r.updateState(ctx, func() {
 		for sender := range maps.Keys(missing.ranges) {
 			missing.updateRange(r.store, sender)
 		}
@@ -224,7 +224,7 @@ func (r *outgoingReader) readMatchingBlocks(
 	err = r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
 		next = view.id.Position.GetSuccessor()
 		unmatchedCount++
-		err := r.execute(ctx, func() error {
+		err := r.executeCommand(ctx, func() error {
 			err := r.observer.applyFinalizedView(view)
 			for sender := range view.offsetsBySender {
 				if missing.updateRange(r.store, sender) {
@@ -257,10 +257,10 @@ func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) 
 		stored, members = r.store.FindAccount(sender), r.followed
 		isUnread = !r.store.GetMember(missing.member).NextOutgoing.IsAfter(finalized.Position)
 	}
-	err = r.update(ctx, readState)
+	err = r.updateState(ctx, readState)
 	// The feed's hints would skip the unread blocks of other senders, whose later transfers would then seem to have lost their nonces.
 	if err == nil && isUnread && finalized.Nonce > stored.FinalizedNonce {
-		err = errors.Join(r.task.run(ctx), r.update(ctx, readState))
+		err = errors.Join(r.task.runTask(ctx), r.updateState(ctx, readState))
 	}
 	if err != nil || finalized.Nonce <= stored.FinalizedNonce {
 		return err

@@ -27,15 +27,15 @@ func TestOnlyIdleSignersAreEvicted(t *testing.T) {
 		const idleSender, busySender = 0, sdktest.MemberCount
 		keys := &lookupCountingKeys{Keys: f.keys}
 		f.keys = keys
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		batch := append(newPayments(idleSender, 0, 2), newPayments(busySender, 2, 2)...)
 		for index := range batch {
 			batch[index].Digest[0] = 1 // Its tag needs the signer at admission.
 		}
-		f.finalize(box, batch[:1])
-		f.acknowledge(box, batch[2:3])
+		f.sendUntilFinalized(box, batch[:1])
+		f.sendUntilAcknowledged(box, batch[2:3])
 		f.requireNoError(box.EvictIdleSigners())
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 		if idleCount, busyCount := keys.lookupCounts[idleSender].Load(), keys.lookupCounts[busySender].Load(); idleCount != 2 || busyCount != 1 {
 			f.t.Errorf("%d lookups of the idle sender's key and %d of the busy one's, expected 2 and 1", idleCount, busyCount)
 		}

@@ -37,7 +37,7 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 	read := func(canSkip bool) error {
 		return r.callNode(ctx, func(client *sdk.Client) error {
 			unread := sdk.PositionRange{From: endOfChain, End: endOfChain}
-			err := r.update(ctx, func() {
+			err := r.updateState(ctx, func() {
 				for _, member := range r.options.Members {
 					unread.From = types.MinPosition(unread.From, getFirstUnread(r.store.GetMember(member).NextIncoming))
 				}
@@ -58,7 +58,7 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 // readGaps reads as much of the gaps as any node or archive has.
 func (r *incomingReader) readGaps(ctx context.Context) error {
 	var gaps []sdk.PositionRange
-	err := r.update(ctx, func() { gaps = r.restrictCoverage(sdk.Coverage{}).Gaps })
+	err := r.updateState(ctx, func() { gaps = r.restrictCoverage(sdk.Coverage{}).Gaps })
 	if err != nil || len(gaps) == 0 {
 		return err
 	}
@@ -157,7 +157,7 @@ func (r *incomingReader) readBlocks(ctx context.Context, client *sdk.Client, fin
 		view := newBlockView(block, func(transfer *types.Transfer, result uint8) bool {
 			return types.IsInRecipientFeed(result) && members[owners.GetMember(transfer.Recipient)] && !members[owners.GetMember(transfer.Sender)]
 		})
-		if err := r.update(ctx, func() { r.storeView(view, unread.From) }); err != nil {
+		if err := r.updateState(ctx, func() { r.storeView(view, unread.From) }); err != nil {
 			return unread.From, err
 		}
 	}

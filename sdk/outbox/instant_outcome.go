@@ -43,7 +43,7 @@ func waitForBlocks[T any](ctx context.Context, o *Outbox, progress *broadcast, d
 		var value T
 		var isFinal bool
 		next := progress.getNext()
-		err := o.execute(ctx, func() (err error) {
+		err := o.executeCommand(ctx, func() (err error) {
 			value, isFinal, err = read()
 			return err
 		})
@@ -191,7 +191,7 @@ func (o *Outbox) IsClaimedByOther(ctx context.Context, settled Result, details D
 	terms.Digest = details
 	payment := NewInstantPayment(terms)
 	var claimValue uint64
-	err := o.execute(ctx, func() error {
+	err := o.executeCommand(ctx, func() error {
 		claim, err := o.findInstantClaim(payment.Terms)
 		if isClaimOf(claim, settled.ID) {
 			claimValue = claim.ExpirySlot
@@ -211,7 +211,7 @@ func (o *Outbox) IsClaimedByOther(ctx context.Context, settled Result, details D
 // ListKnownPayments returns, for each UETR, the payments of any sender that are queued or in the blocks that were read. It asks no node.
 func (o *Outbox) ListKnownPayments(ctx context.Context, uetrs ...UETR) ([][]Result, error) {
 	known := make([][]Result, len(uetrs))
-	err := o.execute(ctx, func() (err error) {
+	err := o.executeCommand(ctx, func() (err error) {
 		for index := 0; err == nil && index < len(uetrs); index++ {
 			known[index], err = o.payments.findKnown(uetrs[index])
 		}

@@ -66,7 +66,7 @@ func TestInstantPaymentHasOneOutcomeInEveryOutbox(t *testing.T) {
 func TestInstantPaymentOvertakesUnsignedPayments(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path, payment := f.newPath(), newInstantPayment(1000, 1)
-		stored := f.open(path, 0)
+		stored := f.openOutbox(path, 0)
 		_, err := stored.Enqueue(f.t.Context(), newPayments(0, 0, 50))
 		f.requireNoError(err)
 		beneficiary := f.openMember(f.newPath(), 1)
@@ -103,8 +103,8 @@ func TestVoidExpiresEveryPaymentWithItsUETR(t *testing.T) {
 func TestCancelReplacesOnlyUnsignedPayment(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 1, 2)
-		box := f.open(path, 0)
-		f.acknowledge(box, batch[:1])
+		box := f.openOutbox(path, 0)
+		f.sendUntilAcknowledged(box, batch[:1])
 		_, err := box.Enqueue(f.t.Context(), batch[1:])
 		f.requireNoError(err)
 		for _, payment := range batch {
@@ -124,8 +124,8 @@ func TestCancelReplacesOnlyUnsignedPayment(t *testing.T) {
 
 func TestVoidThatLosesGivesTheWinnersResult(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		first, second, batch := f.open(f.newPath(), 0), f.openMember(f.newPath(), 0), newPayments(0, 1, 1)
-		f.acknowledge(first, batch)
+		first, second, batch := f.openOutbox(f.newPath(), 0), f.openMember(f.newPath(), 0), newPayments(0, 1, 1)
+		f.sendUntilAcknowledged(first, batch)
 		f.requireNoError(second.EnqueueVoid(f.t.Context(), batch[0].UETR, 0))
 		other := batch[0]
 		other.Amount++

@@ -30,7 +30,7 @@ func TestKeyFailureEndsWhenANewPaymentFindsTheKey(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		keys, path, batch := &removableKeys{Keys: f.Network}, f.newPath(), newPayments(0, 1, 2)
 		f.keys = keys
-		box := f.open(path, 0)
+		box := f.openOutbox(path, 0)
 		f.enqueuePayments(box, batch[:1])
 		f.requireNoError(box.Close())
 		keys.isRemoved.Store(true)
@@ -51,7 +51,7 @@ func TestMissingKeyFailsCheckSigning(t *testing.T) {
 		keys := &removableKeys{Keys: f.Network}
 		f.keys = keys
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true})
-		f.finalize(box, newPayments(0, 1, 1))
+		f.sendUntilFinalized(box, newPayments(0, 1, 1))
 		f.RotateAccountKey(0)
 		keys.isRemoved.Store(true)
 		f.enqueuePayments(box, newPayments(0, 2, 1))
@@ -91,7 +91,7 @@ func TestRetiredKeyThatDoesNotSignIsReplaced(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				f.keys = disabledKey{f.Network, f.GetAccountKey(0), f.Genesis.Accounts[0].PublicKey}
 				f.RotateAccountKey(0)
-				f.requirePaidOnce(f.finalize(f.openWith(f.newPath(), outbox.Options{DeliverAll: true}), batch))
+				f.requirePaidOnce(f.sendUntilFinalized(f.openWith(f.newPath(), outbox.Options{DeliverAll: true}), batch))
 			})
 		})
 	}
@@ -102,16 +102,16 @@ func TestDisabledKeyFailsOnlyAComparisonThatNeedsIt(t *testing.T) {
 	for rotationCount, expected := range []error{errors.ErrUnsupported, nil} {
 		runFixture(t, func(f *fixture) {
 			keys := disabledKey{f.Network, f.GetAccountKey(0), f.Genesis.Accounts[0].PublicKey}
-			first := f.open(f.newPath(), 0)
+			first := f.openOutbox(f.newPath(), 0)
 			for range rotationCount {
 				f.RotateAccountKey(0)
-				f.finalize(first, newPayments(0, 50, 1))
+				f.sendUntilFinalized(first, newPayments(0, 50, 1))
 			}
-			f.finalize(first, newDigestBatch(1))
+			f.sendUntilFinalized(first, newDigestBatch(1))
 			f.keys = listedKeys{keys, []crypto.Signer{keys, f.GetAccountKey(0)}[:rotationCount+1]}
 			f.RotateAccountKey(0)
 			defer f.runHealthySlots()()
-			if _, err := f.open(f.newPath(), 0).Check(f.t.Context(), newDigestBatch(1)); !errors.Is(err, expected) {
+			if _, err := f.openOutbox(f.newPath(), 0).Check(f.t.Context(), newDigestBatch(1)); !errors.Is(err, expected) {
 				f.t.Errorf("error=%v for a tag after %d rotations, expected %v", err, rotationCount, expected)
 			}
 		})

@@ -47,14 +47,14 @@ func (m *lagMonitor) monitorResults() {
 // timeNewestTransfer returns false if there is none. The oldest would not show a node that lags and still makes progress.
 func (m *lagMonitor) timeNewestTransfer() (isPending bool) {
 	var newest *entry
-	if m.update(m.ctx, func() { newest = m.findNewestEntry() }) != nil || newest == nil {
+	if m.updateState(m.ctx, func() { newest = m.findNewestEntry() }) != nil || newest == nil {
 		return false
 	}
 	startTime, timeout := time.Now(), m.getResultTimeout()
 	isFinal, queueLag := false, time.Duration(0)
 	for !isFinal && time.Since(startTime) < timeout {
 		_ = sdk.Sleep(m.ctx, resultPollInterval) // The command tests the context.
-		err := m.update(m.ctx, func() {
+		err := m.updateState(m.ctx, func() {
 			isFinal, queueLag = newest.stage == StageFinalized, time.Duration(len(m.payments.entries))*lagPerQueuedPayment
 			m.session.leaveIfOmitted(timeout + queueLag)
 		})

@@ -130,7 +130,7 @@ const maxOmittedWait = 1400 * time.Millisecond
 
 func TestNodeThatDoesNotForwardIsLeft(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		f.streamSegments()
 		f.timePayment(box, 0)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
@@ -143,12 +143,12 @@ func TestNodeThatDoesNotForwardIsLeft(t *testing.T) {
 func TestNodeIsNotLeftForOneLargeBlockOfASlot(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		nodes := f.NewPool(0, f.Network)
-		box, other := f.openWith(f.newPath(), outbox.Options{Nodes: nodes}), f.open(f.newPath(), 1)
+		box, other := f.openWith(f.newPath(), outbox.Options{Nodes: nodes}), f.openOutbox(f.newPath(), 1)
 		f.advanceSlots(2)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
-		f.acknowledge(box, newPayments(0, 0, 1))
+		f.sendUntilAcknowledged(box, newPayments(0, 0, 1))
 		for round := range 2 {
-			f.acknowledge(other, newPayments(1, 1000*(round+1), 300))
+			f.sendUntilAcknowledged(other, newPayments(1, 1000*(round+1), 300))
 			time.Sleep(time.Second)
 			f.AddBlock()
 			f.FinalizeHead()
@@ -177,14 +177,14 @@ func (f *fixture) streamSegments() {
 func TestTwoRemainingNodesOfFifteenAreFoundAtOnce(t *testing.T) {
 	for _, isNewOutbox := range []bool{false, true} {
 		runOnNetwork(t, sdktest.Options{Seed: 1, NodeCount: 15}, func(f *fixture) {
-			box := f.open(f.newPath(), 0)
+			box := f.openOutbox(f.newPath(), 0)
 			f.streamSegments()
 			f.timePayment(box, 0)
 			for _, node := range f.Nodes[:13] {
 				node.SetBehavior(sdktest.Behavior{IsPaused: true})
 			}
 			if isNewOutbox {
-				box = f.open(f.newPath(), 0)
+				box = f.openOutbox(f.newPath(), 0)
 			}
 			if wait := f.timePayment(box, 1); wait > maxLaggingWait {
 				f.t.Errorf("is_new_outbox=%t: wait=%s, expected at most %s", isNewOutbox, wait, maxLaggingWait)
@@ -195,7 +195,7 @@ func TestTwoRemainingNodesOfFifteenAreFoundAtOnce(t *testing.T) {
 
 func TestPausedNodeIsLeftBeforeAResultIsOverdue(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		f.streamSegments()
 		for number := range 8 {
 			f.timePayment(box, number)
@@ -322,12 +322,12 @@ func TestPaymentDoesNotWaitForTheSlowAcknowledgementOfAnotherAccount(t *testing.
 			}
 			return 0
 		}))
-		f.acknowledge(box, slices.Concat(newPayments(0, 0, 1), newPayments(4, 1, 1)))
+		f.sendUntilAcknowledged(box, slices.Concat(newPayments(0, 0, 1), newPayments(4, 1, 1)))
 		time.Sleep(time.Second)
 		f.requireNoError(box.Submit(f.t.Context(), newPayments(0, 2, 1)))
 		time.Sleep(10 * time.Millisecond)
 		startTime := time.Now()
-		f.acknowledge(box, newPayments(4, 3, 1))
+		f.sendUntilAcknowledged(box, newPayments(4, 3, 1))
 		if wait := time.Since(startTime); wait > answerDelay+50*time.Millisecond {
 			f.t.Errorf("wait=%s, expected at most 50 ms more than one answer's %s", wait, answerDelay)
 		}

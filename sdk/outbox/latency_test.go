@@ -45,7 +45,7 @@ func TestFileDoesNotDelayAnotherAccount(t *testing.T) {
 				<-resume
 			}
 		}})
-		f.finalize(box, newPayments(0, 5000, 1))
+		f.sendUntilFinalized(box, newPayments(0, 5000, 1))
 		// The first single payment is queued with the file, and the second during its request.
 		f.requireLastIsSentAtOnce(box, slices.Concat(newSmallPayments(0, 0, 1000), newSmallPayments(4, 2000, 1)))
 		f.requireLastIsSentAtOnce(box, newSmallPayments(8, 3000, 1))
@@ -70,7 +70,7 @@ func TestPayWaitsForNoTimerAndNoFsync(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		box := f.openWith(f.newPath(), disk.GetOptions())
-		f.finalize(box, newPayments(0, 0, 1))
+		f.sendUntilFinalized(box, newPayments(0, 0, 1))
 		var syncCount atomic.Int64
 		disk.SetFaults(outbox.DiskFaults{OnSync: func() error {
 			syncCount.Add(1)
@@ -95,7 +95,7 @@ func TestPaymentIsDurableWhenPayTimesOut(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 0, 2)
-		f.finalize(box, batch[:1])
+		f.sendUntilFinalized(box, batch[:1])
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 		defer cancel()
 		if _, err := box.Pay(ctx, batch[1]); err == nil {
@@ -115,19 +115,19 @@ func (f *fixture) submitSteadily(box *outbox.Outbox, first, count int) {
 
 func TestSteadyLoadIsLimitedOnlyBesideAConcurrentWriter(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		other, box := f.open(f.newPath(), 0), f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
+		other, box := f.openOutbox(f.newPath(), 0), f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
 		finalizeAndCount := func() int {
 			f.finalizeBlock(f.AddBlock)
 			chain := f.GetFinalizedChain()
 			return len(chain[len(chain)-1].Block.Body.Transfers)
 		}
-		f.acknowledge(other, newSmallPayments(4, 20_000, 1))
+		f.sendUntilAcknowledged(other, newSmallPayments(4, 20_000, 1))
 		finalizeAndCount()
 		f.submitSteadily(box, 0, 5000)
 		if count := finalizeAndCount(); count != 5000 {
 			f.t.Errorf("the block after a takeover has %d transfers, expected all 5000", count)
 		}
-		f.acknowledge(other, newSmallPayments(4, 20_001, 1))
+		f.sendUntilAcknowledged(other, newSmallPayments(4, 20_001, 1))
 		finalizeAndCount()
 		f.submitSteadily(box, 5000, 3000)
 		if count := finalizeAndCount(); count != types.ReferenceWindow/2 {

@@ -61,7 +61,7 @@ func (f *fixture) holdAtNode0(batch []outbox.Payment) (path string) {
 	f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
 	path = f.newPath()
 	box := f.openOnNode(path, 0, outbox.Options{})
-	f.acknowledge(box, batch)
+	f.sendUntilAcknowledged(box, batch)
 	f.requireNoError(box.Close())
 	return path
 }
@@ -91,13 +91,13 @@ func TestSimultaneousPaymentsFromTwoAccountsSettleOnce(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batches := [][]outbox.Payment{slices.Concat(outgoingPayments, newPayments(0, 8, 1)), slices.Concat(repeatedPayments, unpaidPayments)}
-		boxes := []*outbox.Outbox{f.open(f.newPath(), 0), f.open(f.newPath(), 0)}
+		boxes := []*outbox.Outbox{f.openOutbox(f.newPath(), 0), f.openOutbox(f.newPath(), 0)}
 		for index, box := range boxes {
-			f.acknowledge(box, batches[index])
+			f.sendUntilAcknowledged(box, batches[index])
 		}
-		f.finalize(boxes[0], batches[0])
+		f.sendUntilFinalized(boxes[0], batches[0])
 		f.requireConflictResult(boxes[1], repeatedPayments)
-		f.finalize(boxes[1], unpaidPayments)
+		f.sendUntilFinalized(boxes[1], unpaidPayments)
 		f.requireReasons(sdktest.MemberCount, "duplicate", "settled") // No cancellation, and nothing is signed again.
 		f.requireConflict(boxes[1], repeatedPayments)
 		if found, err := boxes[1].Lookup(f.t.Context(), repeatedPayments[0].UETR); err != nil || len(found) != 1 || found[0].Payment != outgoingPayments[0] {
@@ -111,15 +111,15 @@ func TestHeldTransferIsIgnoredAfterTheWindowHasTurnedOver(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path := f.holdAtNode0(slices.Concat(repeatedPayments, unpaidPayments))
 		backupPath := f.copyFile(path, f.newPath())
-		f.finalize(f.openOnNode(f.newPath(), 1, outbox.Options{}), outgoingPayments)
+		f.sendUntilFinalized(f.openOnNode(f.newPath(), 1, outbox.Options{}), outgoingPayments)
 		f.turnOverWindow(1000)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
 		f.advanceSlots(2)
 		f.requireReasons(sdktest.MemberCount, "unchecked", "unchecked")
 		for _, path := range []string{path, backupPath} {
-			box := f.open(path, 0)
+			box := f.openOutbox(path, 0)
 			f.requireConflictResult(box, repeatedPayments)
-			f.finalize(box, unpaidPayments)
+			f.sendUntilFinalized(box, unpaidPayments)
 		}
 		f.requireReasons(sdktest.MemberCount, "unchecked", "unchecked", "settled")
 	})
@@ -133,7 +133,7 @@ func TestUncheckedPaymentsAreSignedAgainInOrder(t *testing.T) {
 		box := f.openOnNode(f.holdAtNode0(batch), 0, outbox.Options{OnStatus: func(result outbox.Result) { statuses = append(statuses, result.Status) }})
 		f.turnOverWindow(1000)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		results := f.finalize(box, batch)
+		results := f.sendUntilFinalized(box, batch)
 		f.requireReasons(0, "unchecked", "unchecked", "unchecked", "settled", "settled", "settled")
 		for index, result := range results {
 			if result.ID.Nonce() != uint64(3+index) {
@@ -152,12 +152,12 @@ func TestPaymentKeepsItsStampAndAProcessDrawsItsOwnWriter(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
-		first := f.open(path, 0)
-		acknowledged := f.acknowledge(first, newPayments(0, 1, 1))
+		first := f.openOutbox(path, 0)
+		acknowledged := f.sendUntilAcknowledged(first, newPayments(0, 1, 1))
 		f.requireNoError(errors.Join(first.WriteSnapshot(), first.Close()))
 		f.Nodes[0].Wipe()
 		f.advanceSlots(5)
-		results := f.finalize(f.open(path, 0), newPayments(0, 1, 2))
+		results := f.sendUntilFinalized(f.openOutbox(path, 0), newPayments(0, 1, 2))
 		items := f.listTransfers()
 		if results[0].ID != acknowledged[0].ID || items[0].Writer == 0 || items[1].Writer == 0 || items[0].Writer == items[1].Writer {
 			f.t.Errorf("transfers=%+v, expected id=%s and two different writers", items, acknowledged[0].ID)
@@ -173,7 +173,7 @@ func TestOneWriterIsNotLimitedByTheWindowInAStall(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.SetStalled(true)
 		box, batch := f.openOnNode(f.newPath(), 0, outbox.Options{}), newSmallPayments(0, 0, 2*types.ReferenceWindow+10)
-		f.acknowledge(box, batch)
+		f.sendUntilAcknowledged(box, batch)
 		f.AddBlock()
 		f.FinalizeHead()
 		if reasons := slices.Compact(f.listReasons(0)); len(f.listTransfers()) != len(batch) || !slices.Equal(reasons, []string{"settled"}) {
@@ -230,8 +230,8 @@ func TestUncheckedClaimMovesWithItsPayment(t *testing.T) {
 		if claim, payment := items[2], items[3]; claim.Amount != 0 || claim.Writer != payment.Writer || claim.CheckedHeight != payment.CheckedHeight {
 			f.t.Errorf("transfers=%+v and %+v, expected the claim and its payment with one stamp", claim, payment)
 		}
-		f.requireFinalStatus(f.open(f.newPath(), 1), batch, sdk.StatusSettled)
-		f.requireConflict(f.open(f.newPath(), 1), newExpiringBatch(2)[:1])
+		f.requireFinalStatus(f.openOutbox(f.newPath(), 1), batch, sdk.StatusSettled)
+		f.requireConflict(f.openOutbox(f.newPath(), 1), newExpiringBatch(2)[:1])
 	})
 }
 
@@ -249,7 +249,7 @@ func TestPaymentTakesTheStampOfAnotherWritersClaim(t *testing.T) {
 
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
 		second := f.openOnNode(f.newPath(), 0, outbox.Options{})
-		f.acknowledge(second, batch)
+		f.sendUntilAcknowledged(second, batch)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
 		f.requireFinalStatus(second, batch, sdk.StatusSettled)
 		f.requireReasons(0, "unchecked", "unchecked", "settled", "settled")
@@ -260,11 +260,11 @@ func TestClaimLeavesTheQueueWithItsPayment(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newExpiringBatch(1)[:1]
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		f.enqueuePayments(box, batch)
 		other := batch[0]
 		other.Sender = sdktest.MemberCount
-		f.finalize(f.open(f.newPath(), 0), []outbox.Payment{other})
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), []outbox.Payment{other})
 		f.requireConflictResult(box, batch)
 		synctest.Wait()
 		if count := box.GetStatistics().QueuedCount; count != 0 {
@@ -278,11 +278,11 @@ func TestClaimLeavesTheQueueWithItsPayment(t *testing.T) {
 func TestExpiredTransferOfNothingEndsAQueuedPayment(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		f.enqueuePayments(box, repeatedPayments)
 		f.advanceSlots(2)
 		void := outbox.Payment{UETR: repeatedPayments[0].UETR, ExpirySlot: 1}
-		f.finalize(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{AllowZeroAmounts: true}}), []outbox.Payment{void})
+		f.sendUntilFinalized(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{AllowZeroAmounts: true}}), []outbox.Payment{void})
 		f.turnOverWindow(1000)
 		f.requireNoError(box.CatchUp(f.t.Context()))
 		results, err := box.Deliver(f.t.Context(), repeatedPayments, outbox.StageFinalized, nil)
@@ -312,9 +312,9 @@ func TestBlockedPaymentIsRejectedForGood(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.ApplyOperation(1, types.BlockAccounts{CreditBlocked: []uint64{1}})
-		box := f.open(f.newPath(), 0)
+		box := f.openOutbox(f.newPath(), 0)
 		for range 2 {
-			if result := f.finalize(box, outgoingPayments)[0]; result.Status != sdk.StatusRejected || result.Reason != types.RejectionBlocked {
+			if result := f.sendUntilFinalized(box, outgoingPayments)[0]; result.Status != sdk.StatusRejected || result.Reason != types.RejectionBlocked {
 				f.t.Errorf("result=%+v, expected rejected as blocked", result)
 			}
 			f.ApplyOperation(1, types.BlockAccounts{})
@@ -342,7 +342,7 @@ func TestPaymentsAreHeldAcrossTheUpgrade(t *testing.T) {
 				test.afterUpgrade(f)
 				synctest.Wait()
 				f.Nodes[0].SetBehavior(sdktest.Behavior{})
-				f.finalize(box, outgoingPayments)
+				f.sendUntilFinalized(box, outgoingPayments)
 				f.requireReasons(0, test.expected...)
 				if items := f.listTransfers(); (items[len(items)-1].Writer != 0) != test.hasWriter {
 					f.t.Errorf("writer=%d, expected hasWriter=%t", items[len(items)-1].Writer, test.hasWriter)
@@ -357,9 +357,9 @@ func TestUETRThatSettledBeforeTheUpgradeIsNotSent(t *testing.T) {
 	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		path := f.holdAtNode0(repeatedPayments)
-		f.finalize(f.openOnNode(f.newPath(), 1, outbox.Options{}), outgoingPayments)
+		f.sendUntilFinalized(f.openOnNode(f.newPath(), 1, outbox.Options{}), outgoingPayments)
 		f.Upgrade(types.Version3)
-		f.requireConflict(f.open(f.newPath(), 1), repeatedPayments)
+		f.requireConflict(f.openOutbox(f.newPath(), 1), repeatedPayments)
 		f.requireConflictResult(f.openOnNode(path, 1, outbox.Options{}), repeatedPayments)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{}) // The cancellation has taken the nonce of its transfer.
 		f.advanceSlots(3)
@@ -373,11 +373,11 @@ func TestUETRThatSettledBeforeTheUpgradeIsNotSent(t *testing.T) {
 func TestReadMarksContinueInsideASlot(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		payer, path := f.open(f.newPath(), 0), f.newPath()
+		payer, path := f.openOutbox(f.newPath(), 0), f.newPath()
 		outgoing, incoming := newPayments(0, 1, 6), newPayments(1, 11, 6)
 		addSegment := func(index int) {
 			incoming[index].Recipient = 0
-			f.acknowledge(payer, []outbox.Payment{outgoing[index], incoming[index]})
+			f.sendUntilAcknowledged(payer, []outbox.Payment{outgoing[index], incoming[index]})
 			switch index {
 			case 0:
 				f.AddBlock()
@@ -413,9 +413,9 @@ func TestLongReadContinuesInsideASlot(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const slotCount, segmentCount = 19, 15
-		payer, batch := f.open(f.newPath(), 0), newSmallPayments(0, 0, slotCount*segmentCount)
+		payer, batch := f.openOutbox(f.newPath(), 0), newSmallPayments(0, 0, slotCount*segmentCount)
 		for index := range batch {
-			f.acknowledge(payer, batch[index:][:1])
+			f.sendUntilAcknowledged(payer, batch[index:][:1])
 			if index%segmentCount == 0 {
 				f.AddBlock()
 			} else {
@@ -424,7 +424,7 @@ func TestLongReadContinuesInsideASlot(t *testing.T) {
 		}
 		f.requireNoError(payer.Close())
 		f.FinalizeHead()
-		results, err := f.open(f.newPath(), 0).Enqueue(f.t.Context(), batch)
+		results, err := f.openOutbox(f.newPath(), 0).Enqueue(f.t.Context(), batch)
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
 	})
@@ -436,15 +436,15 @@ func TestRestartedOutboxContinuesASharedAccountInAStall(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.SetStalled(true)
 		path := f.newPath()
-		first := f.open(path, 0)
-		f.acknowledge(first, newPayments(0, 1, 1))
-		f.acknowledge(f.open(f.newPath(), 0), newPayments(0, 2, 1))
+		first := f.openOutbox(path, 0)
+		f.sendUntilAcknowledged(first, newPayments(0, 1, 1))
+		f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), newPayments(0, 2, 1))
 		f.requireNoError(first.Close())
-		restarted := f.open(path, 0)
+		restarted := f.openOutbox(path, 0)
 		f.requireNoError(restarted.CatchUp(f.t.Context()))
 		f.AddBlock()
 		f.requireNoError(restarted.CatchUp(f.t.Context()))
-		f.acknowledge(restarted, newPayments(0, 3, 1))
+		f.sendUntilAcknowledged(restarted, newPayments(0, 3, 1))
 	})
 }
 
@@ -459,12 +459,12 @@ func TestPaidPaymentIsNotRefusedForItsQueuedEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnBothVersions(t, func(f *fixture) {
 				path, paid := f.newPath(), slices.Clone(outgoingPayments)
-				box := f.open(path, 0)
+				box := f.openOutbox(path, 0)
 				f.enqueuePayments(box, outgoingPayments)
 				f.requireNoError(box.Close())
 				change(&paid[0])
-				f.finalize(f.open(f.newPath(), 0), paid)
-				f.finalize(f.open(path, 0), paid)
+				f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), paid)
+				f.sendUntilFinalized(f.openOutbox(path, 0), paid)
 			})
 		})
 	}
@@ -474,7 +474,7 @@ func TestPaidPaymentIsNotRefusedForItsQueuedEntry(t *testing.T) {
 func TestSettledPaymentWithAnExpiryInTheRangeOfTagsIsRepeatable(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		box, payment := f.open(f.newPath(), 0), outgoingPayments[0]
+		box, payment := f.openOutbox(f.newPath(), 0), outgoingPayments[0]
 		payment.ExpirySlot = 1 << 63
 		if _, err := box.Enqueue(f.t.Context(), []outbox.Payment{payment}); !errors.Is(err, outbox.ErrReservedExpiry) {
 			f.t.Fatalf("error=%v, expected ErrReservedExpiry", err)

@@ -43,7 +43,7 @@ func (f *fixture) sendDuringStall(transport http.RoundTripper) (*outbox.Outbox, 
 	f.advanceSlots(3)
 	box, batch := f.openThrough(f.newPath(), 0, transport), newPayments(0, 0, 40)
 	for index := range batch {
-		f.acknowledge(box, batch[index:index+1])
+		f.sendUntilAcknowledged(box, batch[index:index+1])
 		f.AddBlock()
 		synctest.Wait()
 	}
@@ -96,6 +96,6 @@ func TestOrphanedCachedBranchGivesNoResult(t *testing.T) {
 			f.t.Fatalf("results=%+v, expected none from orphaned blocks", results)
 		}
 		hidesBlocks.Store(false)
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }

@@ -19,15 +19,15 @@ func (o *Outbox) CatchUp(ctx context.Context) error { return o.readChain(ctx, tr
 func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 	ctx, release := o.bindContext(ctx)
 	defer release()
-	err := o.update(ctx, o.outgoing.followOwnMembers)
+	err := o.updateState(ctx, o.outgoing.followOwnMembers)
 	if err == nil {
 		err = o.outgoing.readWithGaps(ctx)
 	}
 	if err == nil {
-		err = o.head.task.run(ctx)
+		err = o.head.task.runTask(ctx)
 	}
 	if err == nil && needsIncoming {
-		err = o.incoming.task.run(ctx)
+		err = o.incoming.task.runTask(ctx)
 	}
 	return err
 }
@@ -113,7 +113,7 @@ type search struct {
 }
 
 func (s *search) refreshResults(ctx context.Context) error {
-	err := s.execute(ctx, s.readResults)
+	err := s.executeCommand(ctx, s.readResults)
 	if err == nil && s.hasMembers {
 		s.searchedPosition = s.coverage.FinalizedPosition
 	}

@@ -19,7 +19,7 @@ func TestNodeThatIsBehindDoesNotShowThatAUETRIsUnknown(t *testing.T) {
 			f.advanceSlots(3)
 			box, behind := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}}), f.withholdLaterProofs()
 			f.requireLookup(box, outgoingPayments, outbox.ErrUnknownUETR) // An own node confirms the stall.
-			f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
+			f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), outgoingPayments)
 			behind.IsSyncing, behind.IsPartitioned = isSyncing, true
 			f.setEveryBehavior(behind)
 			f.advanceSlots(3)
@@ -36,7 +36,7 @@ func TestIncomingPaymentDoesNotHideAnOutgoingGap(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		received := []outbox.Payment{{UETR: outgoingPayments[0].UETR, Sender: 2, Amount: 5}}
-		f.finalize(f.open(f.newPath(), 0), received)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), received)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
 		box := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
 		time.Sleep(time.Minute)
@@ -49,7 +49,7 @@ func (f *fixture) payFromNewAccount() (batch []outbox.Payment, lagging *sdktest.
 	f.ApplyOperation(0, types.OpenAccounts{PublicKeys: []types.EdKey{f.Genesis.Accounts[0].PublicKey}})
 	f.FinalizeHead()
 	batch, lagging = newPayments(sdktest.AccountCount, 1, 1), sdktest.NewNetwork(1, 1)
-	f.finalize(f.open(f.newPath(), 0), batch)
+	f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 	lagging.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: true})
 	return batch, lagging
 }
@@ -60,7 +60,7 @@ func TestSyncingNodeDoesNotShowThatAnAccountIsUnknown(t *testing.T) {
 		batch, lagging := f.payFromNewAccount()
 		path := f.newPath()
 		f.requireEnqueueTimeout(f.openWith(path, outbox.Options{Nodes: lagging.NewPool(0, lagging)}), batch)
-		f.finalize(f.open(path, 0), batch)
+		f.sendUntilFinalized(f.openOutbox(path, 0), batch)
 	})
 }
 
@@ -71,12 +71,12 @@ func TestOutageDoesNotShowThatAKeyIsMissing(t *testing.T) {
 		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
 		f.keys = keys
 		f.RotateAccountKey(0)
-		box := f.open(f.newPath(), 0)
-		f.finalize(box, unpaidPayments)
+		box := f.openOutbox(f.newPath(), 0)
+		f.sendUntilFinalized(box, unpaidPayments)
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true})
 		f.requireEnqueueTimeout(box, outgoingPayments)
 		f.setEveryBehavior(sdktest.Behavior{})
-		f.finalize(box, outgoingPayments)
+		f.sendUntilFinalized(box, outgoingPayments)
 	})
 }
 
@@ -105,21 +105,21 @@ func TestOtherMemberIsNeverAdopted(t *testing.T) {
 			f.setEveryBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
 				return misattribute.AlterResponse(path, refuse.AlterResponse(path, body))
 			}})
-			f.finalize(box, outgoingPayments)
+			f.sendUntilFinalized(box, outgoingPayments)
 			f.setEveryBehavior(sdktest.Behavior{})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
-				other, keys := f.open(f.newPath(), 0), &keysWithout{Keys: f.Network}
+				other, keys := f.openOutbox(f.newPath(), 0), &keysWithout{Keys: f.Network}
 				keys.hidden.Store(f.Genesis.Accounts[2].PublicKey)
 				f.keys = keys
 				path, options := f.newPath(), outbox.Options{Members: []uint64{0}}
 				box := f.openWith(path, options)
 				trigger(f, box)
-				f.finalize(other, foreign)
+				f.sendUntilFinalized(other, foreign)
 				f.requireLookup(box, foreign, outbox.ErrUnknownUETR)
-				f.requireLookup(f.open(path, 0), foreign, outbox.ErrUnknownUETR)
+				f.requireLookup(f.openOutbox(path, 0), foreign, outbox.ErrUnknownUETR)
 			})
 		})
 	}

@@ -19,7 +19,7 @@ const (
 	syncPause = 2 * time.Millisecond
 )
 
-// loop is the one goroutine that uses the store and the state that derives from it. It runs the functions of execute in transactions.
+// loop is the one goroutine that uses the store and the state that derives from it. It runs the functions of executeCommand in transactions.
 type loop struct {
 	path  string
 	store *storage.Store
@@ -55,15 +55,15 @@ type command struct {
 	hasRun atomic.Bool
 }
 
-// execute runs a function on the loop, and returns when its changes are written. The function
+// executeCommand runs a function on the loop, and returns when its changes are written. The function
 // returns only failures of the file, which stop the outbox. Once it has started, ctx has an effect only
 // if the file is stalled. Its changes are then written when the stall ends. A function that reads the file
 // may still be running, so after an error its caller must not use the variables that the two share.
-func (l *loop) execute(ctx context.Context, run func() error) error {
+func (l *loop) executeCommand(ctx context.Context, run func() error) error {
 	return l.executeDetachable(ctx, run, func() {})
 }
 
-// executeDetachable is execute, and calls detach, with the loop suspended in a read, if it returns before run has.
+// executeDetachable is executeCommand, and calls detach, with the loop suspended in a read, if it returns before run has.
 func (l *loop) executeDetachable(ctx context.Context, run func() error, detach func()) error {
 	c := &command{run: run, done: make(chan error, 1)}
 	select {
@@ -90,9 +90,9 @@ func (l *loop) executeDetachable(ctx context.Context, run func() error, detach f
 	return err
 }
 
-// update is execute for a function that cannot fail.
-func (l *loop) update(ctx context.Context, run func()) error {
-	return l.execute(ctx, func() error {
+// updateState is executeCommand for a function that cannot fail.
+func (l *loop) updateState(ctx context.Context, run func()) error {
+	return l.executeCommand(ctx, func() error {
 		run()
 		return nil
 	})
@@ -200,7 +200,7 @@ func (l *loop) syncQueue(ctx context.Context) {
 	deferred, release := l.deferCancellation(ctx)
 	defer release()
 	var synced <-chan struct{}
-	if l.update(deferred, func() { synced = l.requestSync() }) == nil {
+	if l.updateState(deferred, func() { synced = l.requestSync() }) == nil {
 		_ = l.waitForSync(ctx, synced)
 	}
 }
@@ -210,7 +210,7 @@ func (l *loop) syncFile() {
 	for l.syncSignal.wait(l.ctx) {
 		var done chan struct{}
 		var point storage.SyncPoint
-		err := l.update(l.ctx, func() {
+		err := l.updateState(l.ctx, func() {
 			done, l.nextSync = l.nextSync, nil
 			point = l.store.GetSyncPoint()
 		})
@@ -221,7 +221,7 @@ func (l *loop) syncFile() {
 			_ = l.failFile(err) // The kernel reports a failed write only once.
 			return
 		}
-		err = l.execute(l.ctx, func() error {
+		err = l.executeCommand(l.ctx, func() error {
 			l.syncedReplayOffset = point.ReplayOffset
 			return l.store.PublishSync(point)
 		})

@@ -26,9 +26,9 @@ func TestNodeThatReportsAFalseRotationIsLeft(t *testing.T) {
 			return replaceKey(path, refuseSignature(path, body))
 		}})
 		f.Nodes[1].SetBehavior(sdktest.Behavior{IsPaused: true})
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
-		f.acknowledge(box, batch)
-		f.finalize(box, batch)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 1)
+		f.sendUntilAcknowledged(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }
 
@@ -38,7 +38,7 @@ func TestRetiredKeyAtAnotherNodeDoesNotHideAMissingKey(t *testing.T) {
 		keys := &keysWithout{Keys: f.Network}
 		f.keys = keys
 		f.Nodes[1].SetBehavior(replaceInResponses("/accounts/", `"public_key":"\w+"`, `"public_key":"`+ssz.FormatHex(f.GetAccountKey(0)[32:])+`"`))
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 1)
 		f.RotateAccountKey(0)
 		f.advanceSlots(2)
 		keys.hidden.Store(types.EdKey(f.GetAccountKey(0)[32:]))
@@ -50,7 +50,7 @@ func TestRetiredKeyAtAnotherNodeDoesNotHideAMissingKey(t *testing.T) {
 			f.t.Fatalf("sendError=%v and enqueueError=%v, expected ErrKeyNotFound in both", sendError, enqueueError)
 		}
 		keys.hidden.Store(types.EdKey{})
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }
 
@@ -76,13 +76,13 @@ func TestNodeWithAFalseHeadIsLeft(t *testing.T) {
 					return f.RoundTrip(request)
 				}))
 				batch := newPayments(0, 0, 1)
-				f.acknowledge(box, batch)
+				f.sendUntilAcknowledged(box, batch)
 				if stage == outbox.StageIncluded {
 					fork.AddBlock()
 				}
 				_, err := f.trySend(box, batch, stage)
 				f.requireNoError(err)
-				f.finalize(box, batch)
+				f.sendUntilFinalized(box, batch)
 			})
 		})
 	}

@@ -14,7 +14,7 @@ func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
 	for checkDuration, expected := range map[time.Duration]error{time.Hour: outbox.ErrUnknownUETR, 5 * time.Second: nil} {
 		runFixture(t, func(f *fixture) {
 			batch, path := newPayments(0, 1, 1), f.newPath()
-			f.finalize(f.open(f.newPath(), 0), batch)
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 			defer f.runHealthySlots()()
 			startTime := time.Now()
 			box := f.openWith(path, outbox.Options{Members: []uint64{0}, CheckMembers: func() error {
@@ -25,7 +25,7 @@ func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
 			}})
 			time.Sleep(30 * time.Second)
 			f.requireNoError(box.Close())
-			if _, err := f.open(path, 0).Lookup(f.t.Context(), batch[0].UETR); !errors.Is(err, expected) {
+			if _, err := f.openOutbox(path, 0).Lookup(f.t.Context(), batch[0].UETR); !errors.Is(err, expected) {
 				f.t.Errorf("error=%v with checkDuration=%s, expected %v", err, checkDuration, expected)
 			}
 		})
@@ -51,14 +51,14 @@ func TestCorrectedMemberHasNoOutgoingPayments(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		foreign, own, path := newPayments(0, 1, 1), newPayments(1, 2, 1), f.newPath()
-		f.finalize(f.open(f.newPath(), 0), append(foreign, own...))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), append(foreign, own...))
 		defer f.runHealthySlots()()
 		f.storeMember(path, 0)
 		f.storeMember(path, 1)
 		if f.isOutgoingInFile(path, foreign[0]) {
 			f.t.Error("IsOutgoing=true for member=0 in a file without a sending account, expected false")
 		}
-		f.enqueuePayments(f.open(path, 0), newPayments(5, 3, 1))
+		f.enqueuePayments(f.openOutbox(path, 0), newPayments(5, 3, 1))
 		for payment, expected := range map[outbox.Payment]bool{foreign[0]: false, own[0]: true} {
 			if actual := f.isOutgoingInFile(path, payment); actual != expected {
 				f.t.Errorf("IsOutgoing=%t for sender=%d after a payment of member=1, expected %t", actual, payment.Sender, expected)

@@ -11,7 +11,7 @@
 // account, so there the outbox reads the chain before it sends (send_check.go, cancel.go).
 //
 // One goroutine, the loop, owns the file and all state. Callers, and the goroutines
-// that talk to nodes, pass it functions through loop.execute.
+// that talk to nodes, pass it functions through loop.executeCommand.
 package outbox
 
 import (
@@ -95,7 +95,7 @@ func Open(path string, options Options) (*Outbox, error) {
 	if err != nil {
 		return nil, o.wrapFileError(err)
 	}
-	if err := o.start(store); err != nil {
+	if err := o.startLoop(store); err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
 	return o, nil
@@ -109,12 +109,12 @@ func newOutbox(path string, options Options) *Outbox {
 	env.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	o := &Outbox{environment: env}
 	o.components = newComponents(env, func() { o.goroutines.Go(o.followNodes) })
-	o.closeOnce = sync.OnceValue(o.stop)
+	o.closeOnce = sync.OnceValue(o.stopLoop)
 	return o
 }
 
-// start returns when the file is read and durable: what it has may be only in the page cache.
-func (o *Outbox) start(store *storage.Store) error {
+// startLoop returns when the file is read and durable: what it has may be only in the page cache.
+func (o *Outbox) startLoop(store *storage.Store) error {
 	if o.options.Testing.wrapFile != nil {
 		store.SetFile(o.options.Testing.wrapFile(store.GetFile()))
 	}
@@ -128,7 +128,7 @@ func (o *Outbox) start(store *storage.Store) error {
 	})
 	o.goroutines.Go(o.syncFile)
 	var synced <-chan struct{}
-	err := o.execute(o.ctx, func() error {
+	err := o.executeCommand(o.ctx, func() error {
 		synced = o.requestSync()
 		return o.initializeState()
 	})
@@ -167,7 +167,7 @@ func (o *Outbox) Close() error {
 	return err
 }
 
-func (o *Outbox) stop() error {
+func (o *Outbox) stopLoop() error {
 	o.cancel(ErrClosed)
 	o.goroutines.Wait()
 	err := o.closeFile()
@@ -183,7 +183,7 @@ func (o *Outbox) CheckFile() error { return o.checkFile() }
 // CheckSigning fails while the key of an account with queued payments has failed, or not answered, for 5 s.
 func (o *Outbox) CheckSigning(ctx context.Context) error {
 	var failure error
-	err := o.update(ctx, func() {
+	err := o.updateState(ctx, func() {
 		for _, q := range o.payments.queues {
 			failure = cmp.Or(failure, q.keyOutage.failure)
 		}
@@ -219,7 +219,7 @@ func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 func (o *Outbox) ListQueued() (queued []Payment, err error) {
 	ctx, cancel := context.WithTimeout(o.ctx, storage.LockTimeout)
 	defer cancel()
-	err = o.update(ctx, func() {
+	err = o.updateState(ctx, func() {
 		for _, e := range o.payments.listEntries() {
 			if !e.isClaim() { // It is sent with its payment.
 				queued = append(queued, e.Payment)

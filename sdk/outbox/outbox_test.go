@@ -26,11 +26,11 @@ func TestEachResultIsFinalAndRepeatable(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(2)
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 4)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 4)
 		batch[1].Amount, batch[2].ExpirySlot = math.MaxUint64, 1
 		expected := []sdk.Status{sdk.StatusSettled, sdk.StatusRejected, sdk.StatusExpired, sdk.StatusSettled}
-		for _, box := range []*outbox.Outbox{box, box, f.open(f.newPath(), 1)} {
-			for index, result := range f.finalize(box, batch) {
+		for _, box := range []*outbox.Outbox{box, box, f.openOutbox(f.newPath(), 1)} {
+			for index, result := range f.sendUntilFinalized(box, batch) {
 				if result.Status != expected[index] {
 					f.t.Errorf("payment %d has status=%s, expected %s", index, result.Status, expected[index])
 				}
@@ -45,9 +45,9 @@ func TestEachResultIsFinalAndRepeatable(t *testing.T) {
 func TestRefusedBatchStoresNothing(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		box, known := f.open(f.newPath(), 0), newPayments(0, 0, 2)
-		f.finalize(box, known[:1])
-		f.acknowledge(box, known[1:])
+		box, known := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 2)
+		f.sendUntilFinalized(box, known[:1])
+		f.sendUntilAcknowledged(box, known[1:])
 		valid := newPayments(0, 10, 1)[0]
 		for _, test := range []struct {
 			payment  outbox.Payment
@@ -86,17 +86,17 @@ func TestEmptyOutboxLearnsConflictsFromTheChain(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		payment := outbox.Payment{UETR: outbox.UETR{1}, Sender: 0, Recipient: 1, Amount: 5}
-		f.finalize(f.open(f.newPath(), 0), []outbox.Payment{payment})
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), []outbox.Payment{payment})
 		otherAmount, otherOwnAccount, passedOn := payment, payment, payment
 		otherAmount.Amount, otherOwnAccount.Sender = 6, sdktest.MemberCount
 		for _, conflicting := range []outbox.Payment{otherAmount, otherOwnAccount} {
-			if _, err := f.open(f.newPath(), 0).Enqueue(f.t.Context(), []outbox.Payment{conflicting}); !errors.Is(err, outbox.ErrConflict) {
+			if _, err := f.openOutbox(f.newPath(), 0).Enqueue(f.t.Context(), []outbox.Payment{conflicting}); !errors.Is(err, outbox.ErrConflict) {
 				f.t.Errorf("payment=%+v gave error=%v, expected ErrConflict", conflicting, err)
 			}
 		}
 		// The receiving bank may pass the payment on under the same UETR.
 		passedOn.Sender, passedOn.Recipient = 1, 2
-		f.finalize(f.open(f.newPath(), 0), []outbox.Payment{passedOn})
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), []outbox.Payment{passedOn})
 	})
 }
 
@@ -111,18 +111,18 @@ func TestRestoreFromABackupAtEachStage(t *testing.T) {
 			for node := range 2 {
 				runOnBothVersions(t, func(f *fixture) {
 					path, batch := f.newPath(), newPayments(0, 0, 70)
-					box := f.open(path, 0)
-					f.finalize(box, batch[:5])
+					box := f.openOutbox(path, 0)
+					f.sendUntilFinalized(box, batch[:5])
 					_, err := box.Enqueue(f.t.Context(), batch[5:10])
 					f.requireNoError(err)
 					backup := f.copyFile(path, f.newPath())
-					f.acknowledge(box, batch[5:])
+					f.sendUntilAcknowledged(box, batch[5:])
 					f.requireNoError(box.Close())
 					progress(f)
 
 					// The restored outbox gets the lost payments in another order, after new ones.
 					slices.Reverse(batch)
-					f.finalize(f.open(f.copyFile(backup, path), node), append(newPayments(0, 100, 3), batch...))
+					f.sendUntilFinalized(f.openOutbox(f.copyFile(backup, path), node), append(newPayments(0, 100, 3), batch...))
 				})
 			}
 		})
@@ -134,7 +134,7 @@ func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
 	runOnBothVersions(t, func(f *fixture) {
 		stop := f.runHealthySlots()
 		paths := []string{f.newPath(), f.newPath()}
-		boxes := []*outbox.Outbox{f.open(paths[0], 0), f.open(paths[1], 1)}
+		boxes := []*outbox.Outbox{f.openOutbox(paths[0], 0), f.openOutbox(paths[1], 1)}
 		results := make([][]outbox.Result, 4)
 		var users sync.WaitGroup
 		for user := range results {
@@ -157,12 +157,12 @@ func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
 func TestCopyWithOtherTermsLoses(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		winner, loser, batch := f.open(f.newPath(), 0), f.open(f.newPath(), 1), newPayments(0, 0, 2)
+		winner, loser, batch := f.openOutbox(f.newPath(), 0), f.openOutbox(f.newPath(), 1), newPayments(0, 0, 2)
 		altered := slices.Clone(batch)
 		altered[0].Amount++
 		_, err := loser.Enqueue(f.t.Context(), altered)
 		f.requireNoError(err)
-		f.finalize(winner, batch[:1])
+		f.sendUntilFinalized(winner, batch[:1])
 		defer f.runHealthySlots()()
 		results, err := loser.Deliver(f.t.Context(), altered, outbox.StageFinalized, nil)
 		if err != nil || results[0].Status != sdk.StatusRejected || results[0].Reason != outbox.ReasonConflict {
@@ -191,8 +191,8 @@ func TestKeyRotation(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		keys := &keysWithout{Keys: f.Network}
 		f.keys = keys
-		box, batch := f.open(f.newPath(), 0), append(newPayments(0, 0, 3), newPayments(4, 3, 1)...)
-		before := f.acknowledge(box, batch)
+		box, batch := f.openOutbox(f.newPath(), 0), append(newPayments(0, 0, 3), newPayments(4, 3, 1)...)
+		before := f.sendUntilAcknowledged(box, batch)
 		f.RotateAccountKey(0)
 
 		// Without the new key, the other sender's payment still settles and these stay queued.
@@ -207,7 +207,7 @@ func TestKeyRotation(t *testing.T) {
 			f.t.Fatalf("error=%v, expected a new payment without a key to be refused", err)
 		}
 		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
-		for index, result := range f.finalize(box, batch) {
+		for index, result := range f.sendUntilFinalized(box, batch) {
 			if result.ID != before[index].ID {
 				f.t.Errorf("HOLD-4: id=%s, expected the same id=%s", result.ID, before[index].ID)
 			}
@@ -225,7 +225,7 @@ func TestNewSendersNeedNoQueries(t *testing.T) {
 			batch = append(batch, newPayments(uint64(sender), sender, 1)...)
 		}
 		var queryCount atomic.Int64
-		f.finalize(f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		f.sendUntilFinalized(f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 			if strings.Contains(request.URL.Path, "/accounts/") {
 				queryCount.Add(1)
 			}
@@ -268,7 +268,7 @@ func TestFailuresDuringDelivery(t *testing.T) {
 					}
 				})
 				defer stop()
-				results, err := f.trySend(f.open(f.newPath(), 0), append(newPayments(0, 0, 10), newPayments(1, 10, 10)...), outbox.StageFinalized)
+				results, err := f.trySend(f.openOutbox(f.newPath(), 0), append(newPayments(0, 0, 10), newPayments(1, 10, 10)...), outbox.StageFinalized)
 				f.requireNoError(err)
 				stop()
 				f.Nodes[0].SetBehavior(sdktest.Behavior{})
@@ -289,7 +289,7 @@ func TestIncludedResultsFollowAReorg(t *testing.T) {
 				f.AddBlock()
 			}
 		})()
-		results, err := f.trySend(f.open(f.newPath(), 0), newPayments(0, 0, 3), outbox.StageFinalized)
+		results, err := f.trySend(f.openOutbox(f.newPath(), 0), newPayments(0, 0, 3), outbox.StageFinalized)
 		if !errors.Is(err, context.DeadlineExceeded) || len(results) != 3 {
 			f.t.Fatalf("P5: error=%v with %d results, expected a timeout without finality", err, len(results))
 		}
@@ -305,15 +305,15 @@ func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 3)
-		f.finalize(f.open(f.newPath(), 0), batch)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 		f.advanceSlots(8) // A node keeps its latest checkpoint.
 		for _, node := range f.Nodes {
 			node.SetBehavior(sdktest.Behavior{EarliestSlot: 5})
 		}
-		f.requireGapRefusal(f.open(path, 0), newPayments(4, 10, 1))
+		f.requireGapRefusal(f.openOutbox(path, 0), newPayments(4, 10, 1))
 		// If the gap is allowed, an account without lost history carries on. The other one stops.
 		options := outbox.Options{AllowHistoryGap: true}
-		f.finalize(f.openWith(path, options), newPayments(4, 10, 1))
+		f.sendUntilFinalized(f.openWith(path, options), newPayments(4, 10, 1))
 		stop := f.runHealthySlots()
 		_, err := f.trySend(f.openWith(path, options), batch[1:], outbox.StageFinalized)
 		stop()
@@ -321,7 +321,7 @@ func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
 			f.t.Fatalf("error=%v, expected ErrHistoryUnavailable", err)
 		}
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
-		f.finalize(f.open(path, 0), batch)
+		f.sendUntilFinalized(f.openOutbox(path, 0), batch)
 	})
 }
 
@@ -329,14 +329,14 @@ func TestNodeThatHidesAPaymentCannotMakeItRepeat(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 3)
-		f.finalize(f.open(f.newPath(), 0), batch)
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
 			if !strings.Contains(path, "/members/") {
 				return body
 			}
 			return bytes.Replace(body, []byte(`"nonce":"1"`), []byte(`"nonce":"9"`), 1)
 		}})
-		f.finalize(f.open(f.newPath(), 0), slices.Concat(batch[1:2], newPayments(0, 10, 1)))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), slices.Concat(batch[1:2], newPayments(0, 10, 1)))
 	})
 }
 
@@ -344,7 +344,7 @@ func TestOpenRefusesAnotherChainAndDamage(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, other, payment := f.newPath(), sdktest.NewNetwork(2, 1), outbox.Payment{UETR: outbox.UETR{1}, Amount: 0x1122334455}
-		_, err := f.open(path, 0).Enqueue(f.t.Context(), []outbox.Payment{payment})
+		_, err := f.openOutbox(path, 0).Enqueue(f.t.Context(), []outbox.Payment{payment})
 		f.requireNoError(err)
 		if _, err := outbox.Open(path, outbox.Options{Config: other.Config, Nodes: other.NewPool(0, other), Keys: other}); err == nil ||
 			!strings.Contains(err.Error(), "genesis_root") {

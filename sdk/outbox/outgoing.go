@@ -82,7 +82,7 @@ func (r *outgoingReader) waitForMemberCheck() {
 			return
 		}
 	}
-	_ = r.update(r.ctx, r.followConfiguredMembers) // It fails only if the outbox has stopped.
+	_ = r.updateState(r.ctx, r.followConfiguredMembers) // It fails only if the outbox has stopped.
 }
 
 // followOwnMembers follows the members of the sending accounts, and Options.Members or else those of the file.
@@ -106,10 +106,10 @@ func (r *outgoingReader) followOwnMembers() {
 
 // readWithGaps reads the latest blocks and the gaps. A gap that stays is in the coverage, and no error.
 func (r *outgoingReader) readWithGaps(ctx context.Context) error {
-	if err := r.task.run(ctx); err != nil {
+	if err := r.task.runTask(ctx); err != nil {
 		return err
 	}
-	r.reportGapError(ctx, r.gapTask.run(ctx))
+	r.reportGapError(ctx, r.gapTask.runTask(ctx))
 	return context.Cause(ctx)
 }
 
@@ -131,7 +131,7 @@ func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
 	defer r.progress.notifyAll()
 	defer func() {
 		if err != nil && ctx.Err() == nil {
-			_ = r.update(ctx, r.observer.handleReadFailure) // The caller gets the error of the read.
+			_ = r.updateState(ctx, r.observer.handleReadFailure) // The caller gets the error of the read.
 		}
 	}()
 	var isFarBehind bool
@@ -180,7 +180,7 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 	var states []storage.Member
 	var lastRead sdk.BlockID
 	from := endOfChain
-	err = r.update(ctx, func() {
+	err = r.updateState(ctx, func() {
 		members, lastRead = r.followed, r.finalized
 		for _, member := range members.listMembers() {
 			state := r.store.GetMember(member)
@@ -205,7 +205,7 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 	if err != nil {
 		return false, err
 	}
-	return false, r.update(ctx, func() { r.markRead(states, finalized) })
+	return false, r.updateState(ctx, func() { r.markRead(states, finalized) })
 }
 
 // applyCachedBranch applies the finalized part of the cached branch after parent, which is before from, and returns the first unread
@@ -235,7 +235,7 @@ func (r *outgoingReader) applyCachedBranch(
 // applyBlocks applies consecutive finalized blocks.
 func (r *outgoingReader) applyBlocks(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet) error {
 	return r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
-		return true, r.execute(ctx, func() error { return r.observer.applyFinalizedView(view) })
+		return true, r.executeCommand(ctx, func() error { return r.observer.applyFinalizedView(view) })
 	})
 }
 

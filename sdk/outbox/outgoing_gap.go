@@ -70,7 +70,7 @@ func (r *outgoingReader) readGaps(ctx context.Context) error {
 	var members memberSet
 	var states []storage.Member
 	var attempts []gapAttempt
-	err := r.update(ctx, func() {
+	err := r.updateState(ctx, func() {
 		members = r.followed
 		for _, member := range members.listMembers() {
 			if state := r.store.GetMember(member); !state.OutgoingGap.IsEmpty() {
@@ -118,7 +118,7 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 		})
 	}
 	hasRestoredAccounts := false
-	err = r.execute(ctx, func() (err error) {
+	err = r.executeCommand(ctx, func() (err error) {
 		attempt := gapAttempt{remaining, history, time.Now(), r.store.GetConfirmedGap(state.Index) == remaining}
 		if r.isGapAccepted(attempt) {
 			hasRestoredAccounts, err = legacy.RestoreResetAccounts(r.store, missing.hasSender)
@@ -190,7 +190,7 @@ func findFirstBlock(ctx context.Context, client *sdk.Client, from types.Position
 func (r *outgoingReader) closeGap(ctx context.Context, client *sdk.Client, initial storage.Member, from types.Position, members *memberSet) error {
 	for {
 		var next types.Position
-		err := r.update(ctx, func() {
+		err := r.updateState(ctx, func() {
 			next = r.store.GetMember(initial.Index).NextOutgoing
 			if !next.IsAfter(from) {
 				r.replaceGap(initial, sdk.PositionRange{})

@@ -25,7 +25,7 @@ func TestBacklogIsNotSpreadOverTheNodes(t *testing.T) {
 		}
 		log := &requestLog{next: f.Network}
 		box := f.openThrough(f.newPath(), 0, log)
-		f.acknowledge(box, batch)
+		f.sendUntilAcknowledged(box, batch)
 		stop := f.RunSlots(func(int) { f.AddEmptyBlock() })
 		time.Sleep(100 * time.Second)
 		stop()
@@ -36,7 +36,7 @@ func TestBacklogIsNotSpreadOverTheNodes(t *testing.T) {
 		for _, node := range f.Nodes {
 			node.Wipe()
 		}
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 	})
 }
 
@@ -51,9 +51,9 @@ func TestRoundTripDoesNotLimitABacklogToOneBatch(t *testing.T) {
 			return f.RoundTrip(request)
 		})
 		box := f.openThrough(f.newPath(), 0, slow)
-		f.acknowledge(box, slices.Concat(newPayments(0, 0, 1), newPayments(4, 1, 1)))
+		f.sendUntilAcknowledged(box, slices.Concat(newPayments(0, 0, 1), newPayments(4, 1, 1)))
 		startedAt := time.Now()
-		f.acknowledge(box, slices.Concat(newPayments(0, 10, senderPaymentCount), newPayments(4, 2, 8)))
+		f.sendUntilAcknowledged(box, slices.Concat(newPayments(0, 10, senderPaymentCount), newPayments(4, 2, 8)))
 		if elapsed := time.Since(startedAt); elapsed >= 2*roundTrip {
 			t.Errorf("two batches took %s, expected one round trip of %s", elapsed, roundTrip)
 		}
@@ -71,7 +71,7 @@ func TestFinalizedBlocksOpenTheResendWindow(t *testing.T) {
 			return f.RoundTrip(request)
 		})
 		box, batch := f.openThrough(f.newPath(), 0, delayed), newPayments(0, 0, 3000)
-		f.acknowledge(box, batch)
+		f.sendUntilAcknowledged(box, batch)
 		for _, node := range f.Nodes[:2] {
 			node.SetBehavior(sdktest.Behavior{IsDown: true})
 			time.Sleep(time.Second)
@@ -91,10 +91,10 @@ func TestReturnToThePreferredNodeWaitsForTheBacklog(t *testing.T) {
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		nodes, batch := f.NewPool(0, f.Network), newPayments(0, 0, 3)
 		box := f.openWith(f.newPath(), outbox.Options{Nodes: nodes})
-		f.acknowledge(box, batch)
+		f.sendUntilAcknowledged(box, batch)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
 		time.Sleep(20 * time.Second)
-		f.finalize(box, batch)
+		f.sendUntilFinalized(box, batch)
 		time.Sleep(5 * time.Second)
 		if count, url := box.GetStatistics().ResentCount, nodes.GetCurrent().URL(); count != 0 || url != f.Nodes[0].URL() {
 			t.Errorf("%d transfers were resent and the node is %s, expected none and the first node", count, url)
@@ -105,11 +105,11 @@ func TestReturnToThePreferredNodeWaitsForTheBacklog(t *testing.T) {
 func TestFailoverResendsAPaymentThatAnotherOutboxHadSigned(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		failed, batch := f.open(f.newPath(), 0), newPayments(0, 0, 300)
-		f.acknowledge(failed, batch)
+		failed, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 300)
+		f.sendUntilAcknowledged(failed, batch)
 		f.requireNoError(failed.Close())
-		box := f.open(f.newPath(), 0)
-		f.acknowledge(box, batch[10:11])
+		box := f.openOutbox(f.newPath(), 0)
+		f.sendUntilAcknowledged(box, batch[10:11])
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		stop := f.runHealthySlots()
 		ctx, cancel := context.WithTimeout(f.t.Context(), 20*time.Second)
@@ -135,15 +135,15 @@ func TestRepairOfOneAccountDoesNotChangeTheTransfersOfAnother(t *testing.T) {
 		countSignature := func(types.SignedTransfer, types.TransferID) { signedCount.Add(1) }
 		box := f.openWith(f.newPath(), outbox.Options{Nodes: f.NewPool(0, transport), Testing: outbox.Testing{OnSigned: countSignature}})
 		for _, batch := range [][]outbox.Payment{newPayments(4, 0, 1), slices.Concat(newPayments(4, 1, 1), newPayments(0, 2, 1))} {
-			f.acknowledge(box, batch)
+			f.sendUntilAcknowledged(box, batch)
 			f.AddBlock()
 		}
 		last := newPayments(4, 3, 1)
-		f.acknowledge(box, last)
+		f.sendUntilAcknowledged(box, last)
 		f.FinalizeHead()
 		f.requireNoError(box.ReadAccountHistory(0))
 		time.Sleep(100 * time.Millisecond)
-		f.finalize(box, last)
+		f.sendUntilFinalized(box, last)
 		if count := signedCount.Load(); count != 4 {
 			f.t.Errorf("%d different transfers were signed, expected one for each of 4 payments", count)
 		}

@@ -18,7 +18,7 @@ type QueuedSum struct {
 func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finalized types.Position, _ error) {
 	sums := map[uint64]QueuedSum{}
 	var position types.Position // The function may still run after an error.
-	err := o.update(ctx, func() {
+	err := o.updateState(ctx, func() {
 		position = o.outgoing.finalized.Position
 		for _, e := range o.payments.entries {
 			if sum := sums[e.Sender]; e.Amount > 0 {

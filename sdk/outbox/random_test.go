@@ -31,7 +31,7 @@ func TestRandomSchedulesNeverPayTwice(t *testing.T) {
 			t.Parallel()
 			runOnBothVersions(t, func(f *fixture) {
 				s := runSchedule(f, seed, slices.Concat(newPayments(0, 0, 40), newPayments(4, 40, 10), newPayments(1, 50, 10)))
-				f.finalize(f.open(s.paths[0], 0), s.payments)
+				f.sendUntilFinalized(f.openOutbox(s.paths[0], 0), s.payments)
 				f.requirePaidOnce(s.reported)
 			})
 		})
@@ -91,8 +91,8 @@ func TestRandomSchedulesDecideAUETROnce(t *testing.T) {
 				s.hasConflicts = true
 				if seed%2 == 1 {
 					f.Nodes[2].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
-					held := f.open(s.paths[2], 2)
-					f.acknowledge(held, payments[60:70])
+					held := f.openOutbox(s.paths[2], 2)
+					f.sendUntilAcknowledged(held, payments[60:70])
 					f.requireNoError(held.Close())
 					f.Upgrade(types.Version3)
 				}
@@ -146,7 +146,7 @@ func (s *schedule) requireReportsMatchDecisions() {
 func newSchedule(f *fixture, seed uint64, payments []outbox.Payment) *schedule {
 	s := &schedule{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), payments: payments, paths: []string{f.newPath(), f.newPath(), f.newPath()}}
 	for _, path := range s.paths {
-		f.requireNoError(f.open(path, 0).Close())
+		f.requireNoError(f.openOutbox(path, 0).Close())
 	}
 	return s
 }
@@ -165,7 +165,7 @@ func (s *schedule) resumeQueue(path string) {
 	defer s.runHealthySlots()()
 	ctx, cancel := context.WithTimeout(s.t.Context(), 200*time.Second)
 	defer cancel()
-	box := s.open(path, 0)
+	box := s.openOutbox(path, 0)
 	queued, err := box.ListQueued()
 	s.requireNoError(err)
 	results, err := box.Deliver(ctx, queued, outbox.StageFinalized, nil)

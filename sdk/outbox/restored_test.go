@@ -17,11 +17,11 @@ import (
 func (f *fixture) payAfterBackup() (backupPath string, repeated []outbox.Payment, paidAfterSlot uint64) {
 	path := f.newPath()
 	box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
-	f.finalize(box, newPayments(0, 0, 1))
+	f.sendUntilFinalized(box, newPayments(0, 0, 1))
 	backupPath = f.copyFile(path, f.newPath())
 	f.advanceSlots(4)
 	chain := f.GetFinalizedChain()
-	f.finalize(box, newPayments(0, 1, 1))
+	f.sendUntilFinalized(box, newPayments(0, 1, 1))
 	return backupPath, newPayments(sdktest.MemberCount, 1, 1), chain[len(chain)-1].Block.Header.Position.GetSlot()
 }
 
@@ -53,7 +53,7 @@ func TestRestoredFileDetectsOmittedFeedItem(t *testing.T) {
 					node.SetBehavior(sdktest.Behavior{EarliestSlot: omitting.EarliestSlot})
 				}
 				f.Nodes[0].SetBehavior(omitting)
-				f.requireConflict(f.open(backupPath, 0), repeated)
+				f.requireConflict(f.openOutbox(backupPath, 0), repeated)
 			})
 		})
 	}
@@ -67,7 +67,7 @@ func TestRestoredFileDetectsStaleFinalityProof(t *testing.T) {
 		withholding := f.withholdLaterProofs()
 		backupPath, repeated, _ := f.payAfterBackup()
 		f.Nodes[0].SetBehavior(withholding)
-		f.requireConflict(f.open(backupPath, 0), repeated)
+		f.requireConflict(f.openOutbox(backupPath, 0), repeated)
 	})
 }
 
@@ -119,7 +119,7 @@ func TestOtherMembersCannotSimulateAStall(t *testing.T) {
 				// The latest proof is still far behind the clock, so this stall is real.
 				f.Nodes[0].SetBehavior(sdktest.Behavior{})
 				f.requireConflict(box, repeated)
-				f.acknowledge(box, newPayments(0, 2, 1))
+				f.sendUntilAcknowledged(box, newPayments(0, 2, 1))
 			})
 		})
 	}
@@ -131,7 +131,7 @@ func TestCurrentProofNeedsNoOwnNode(t *testing.T) {
 		f.advanceSlots(5)
 		f.sleepUntilSlot(5)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
-		f.finalize(f.openWithOneOwnNode(f.newPath()), newPayments(0, 0, 1))
+		f.sendUntilFinalized(f.openWithOneOwnNode(f.newPath()), newPayments(0, 0, 1))
 	})
 }
 
@@ -139,7 +139,7 @@ func TestOtherMembersCannotWidenAGapInTheHistory(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const stoppedSender = 2 * sdktest.MemberCount
-		f.finalize(f.open(f.newPath(), 0), newPayments(stoppedSender, 20, 1))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newPayments(stoppedSender, 20, 1))
 		f.advanceSlots(8) // A node keeps its latest checkpoint.
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 5})
 		backupPath, repeated, _ := f.payAfterBackup()

@@ -21,17 +21,17 @@ func TestDetailsAreComparedUnderRotatedKeys(t *testing.T) {
 	t.Parallel()
 	for _, newBatch := range []func(byte) []outbox.Payment{newDigestBatch, newExpiringBatch} {
 		runFixture(t, func(f *fixture) {
-			first := f.open(f.newPath(), 0)
+			first := f.openOutbox(f.newPath(), 0)
 			f.RotateAccountKey(0)
-			f.finalize(first, newPayments(0, 50, 1)) // The outbox learns the second key.
-			f.finalize(first, newBatch(1))
-			second := f.open(f.newPath(), 0)
+			f.sendUntilFinalized(first, newPayments(0, 50, 1)) // The outbox learns the second key.
+			f.sendUntilFinalized(first, newBatch(1))
+			second := f.openOutbox(f.newPath(), 0)
 			f.requireConflict(second, newBatch(2))
-			f.finalize(second, newBatch(1))
+			f.sendUntilFinalized(second, newBatch(1))
 
 			f.keys = listedKeys{f.Network, []crypto.Signer{f.GetAccountKey(4), f.GetAccountKey(0)}}
 			f.RotateAccountKey(0) // The chain no longer names the second key.
-			f.finalize(f.open(f.newPath(), 0), newBatch(1))
+			f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newBatch(1))
 			third := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
 			f.requireNoError(third.CatchUp(f.t.Context()))
 			if err := third.BindDigests(f.t.Context(), newBatch(2)); !errors.Is(err, outbox.ErrConflict) {
@@ -46,7 +46,7 @@ func TestDetailsAreComparedUnderRotatedKeys(t *testing.T) {
 func TestTransferWithDeletedTagKeyMatchesOnce(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		f.finalize(f.open(f.newPath(), 0), newDigestBatch(1))
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), newDigestBatch(1))
 		f.RotateAccountKey(0)
 		keys := &keysWithout{Keys: f.Network}
 		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
@@ -68,9 +68,9 @@ func TestConflictOfDetailsConcernsOnlyCallersWithDetails(t *testing.T) {
 	for _, losing := range [][]outbox.Payment{newDigestBatch(2), newExpiringBatch(2)} {
 		for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusRejected} {
 			runFixture(t, func(f *fixture) {
-				box := f.open(f.newPath(), 0)
+				box := f.openOutbox(f.newPath(), 0)
 				f.enqueuePayments(box, losing)
-				f.acknowledge(f.open(f.newPath(), 0), newDigestBatch(byte(paidDigest)))
+				f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), newDigestBatch(byte(paidDigest)))
 				var results []outbox.Result
 				done := make(chan error, 1)
 				go func() {

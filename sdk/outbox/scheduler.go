@@ -62,6 +62,6 @@ func (s *scheduler) handleQueueChange(q *senderQueue) {
 		s.scheduleQueue(q)
 		return
 	}
-	q.truncate(0) // Only foreign transfers can remain.
+	q.truncatePending(0) // Only foreign transfers can remain.
 	delete(s.payments.queues, q.account.Index)
 }

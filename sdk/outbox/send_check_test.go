@@ -25,7 +25,7 @@ func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbo
 	f.requireNoError(err)
 	nodes.GetVerifier().SetClock(nil)
 	box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes, Testing: hooks})
-	f.finalize(box, unpaidPayments)
+	f.sendUntilFinalized(box, unpaidPayments)
 	f.finalizeClockSlot(30)
 	f.requireNoError(box.CatchUp(f.t.Context()))
 	time.Sleep(100 * time.Millisecond)
@@ -40,7 +40,7 @@ func (f *fixture) finalizeClockSlot(slot uint64) {
 }
 
 func (f *fixture) payFromOtherAccount() {
-	f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
+	f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 1), outgoingPayments)
 	for f.countDecisions(outgoingPayments[0].UETR) == 0 {
 		f.Advance()
 	}
@@ -152,7 +152,7 @@ func TestSendCheckPassesOnASlowLink(t *testing.T) {
 				}))
 				isSlow.Store(true)
 				startTime := time.Now()
-				f.finalize(box, append(newPayments(0, 100, 3), newPayments(sdktest.MemberCount, 200, 3)...))
+				f.sendUntilFinalized(box, append(newPayments(0, 100, 3), newPayments(sdktest.MemberCount, 200, 3)...))
 				f.t.Logf("finalized after %s", time.Since(startTime))
 			})
 		})

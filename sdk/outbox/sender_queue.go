@@ -197,8 +197,8 @@ func (q *senderQueue) removeFirst() {
 	q.includedCount, q.heldCount = max(q.includedCount-1, 0), max(q.heldCount-1, 0)
 }
 
-// truncate removes the pending transfers from index on.
-func (q *senderQueue) truncate(index int) {
+// truncatePending removes the pending transfers from index on.
+func (q *senderQueue) truncatePending(index int) {
 	if index == len(q.pending) {
 		return
 	}

@@ -56,13 +56,13 @@ func (s *sequencer) deriveTransfers(q *senderQueue, count int, assignStamp func(
 	}
 }
 
-// replaceTransfers is truncate for transfers that have lost their nonces to another outbox's.
+// replaceTransfers is truncatePending for transfers that have lost their nonces to another outbox's.
 func (s *sequencer) replaceTransfers(q *senderQueue, index int) {
 	if index < q.heldCount && !q.pending[index].isForeign() {
 		s.session.contestedSender = new(q.account.Index)
 		s.session.contentionSignal.notify()
 	}
-	q.truncate(index)
+	q.truncatePending(index)
 }
 
 // adoptTransfer puts a transfer of a block or of the node's queue into q, in place of any other with

@@ -96,7 +96,7 @@ func TestSecondOutboxProgressesBesideABusyOne(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				f.Nodes[1].SetBehavior(sdktest.Behavior{LosesRaces: true})
 				stop := f.runFastSlots()
-				busy, second := f.open(f.newPath(), 0), f.open(f.newPath(), node)
+				busy, second := f.openOutbox(f.newPath(), 0), f.openOutbox(f.newPath(), node)
 				var stream sync.WaitGroup
 				var busyResults []outbox.Result
 				var busyLatency time.Duration
@@ -120,11 +120,11 @@ func TestTakeoverLosesAtMostOneSlot(t *testing.T) {
 		runFixture(t, func(f *fixture) {
 			f.Nodes[1].SetBehavior(sdktest.Behavior{LosesRaces: true})
 			stop := f.runFastSlots()
-			dead, batch := f.open(f.newPath(), 0), newPayments(0, 0, 20)
-			f.acknowledge(dead, batch[:10])
+			dead, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 20)
+			f.sendUntilAcknowledged(dead, batch[:10])
 			f.requireNoError(dead.Close())
 			slices.Reverse(batch)
-			results, latency := f.payStream(f.open(f.newPath(), node), batch, 10*time.Millisecond)
+			results, latency := f.payStream(f.openOutbox(f.newPath(), node), batch, 10*time.Millisecond)
 			stop()
 			if limit := time.Duration(1+node)*time.Second + finalityDelay; latency > limit {
 				f.t.Errorf("node=%d: latency=%s, expected at most %s", node, latency, limit)
@@ -140,7 +140,7 @@ func TestInventedQueueIsNeverSignedOrContinued(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		invented := types.SignedTransfer{Transfer: types.Transfer{Recipient: 3, Amount: 777, ExpirySlot: 1000, Reference: [16]byte{9}}}
 		f.inventQueue(invented)
-		f.finalize(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{OnSigned: func(signed types.SignedTransfer, _ types.TransferID) {
+		f.sendUntilFinalized(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{OnSigned: func(signed types.SignedTransfer, _ types.TransferID) {
 			if signed.Transfer.Nonce != 0 || signed.Transfer.Amount != 1 {
 				f.t.Errorf("the outbox signed %+v", signed.Transfer)
 			}
@@ -158,14 +158,14 @@ func TestUnusableNodeIsLeftWithinTwoSeconds(t *testing.T) {
 		for _, isFirstRequest := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " isFirstRequest=", isFirstRequest), func(t *testing.T) {
 				runFixture(t, func(f *fixture) {
-					box := f.open(f.newPath(), 0)
+					box := f.openOutbox(f.newPath(), 0)
 					if !isFirstRequest {
-						f.finalize(box, newPayments(0, 0, 1))
+						f.sendUntilFinalized(box, newPayments(0, 0, 1))
 					}
 					f.Nodes[0].SetBehavior(behavior)
 					f.Nodes[1].SetBehavior(behavior)
 					startedAt := time.Now()
-					f.acknowledge(box, newPayments(0, 1, 1))
+					f.sendUntilAcknowledged(box, newPayments(0, 1, 1))
 					if elapsed := time.Since(startedAt); elapsed > 2*time.Second {
 						f.t.Errorf("the acknowledgement took %s, expected at most 2s", elapsed)
 					}
@@ -179,8 +179,8 @@ func TestIdleOutboxNeedsNoHistory(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
-		first := f.open(path, 0)
-		f.finalize(first, newPayments(0, 0, 3))
+		first := f.openOutbox(path, 0)
+		f.sendUntilFinalized(first, newPayments(0, 0, 3))
 		f.requireNoError(first.Close())
 		f.advanceSlots(80)
 		// A new outbox reads the member's one block, and those since the checkpoint.
@@ -193,7 +193,7 @@ func TestIdleOutboxNeedsNoHistory(t *testing.T) {
 		}
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 70})
 		f.Nodes[2].SetBehavior(sdktest.Behavior{IsDown: true})
-		f.finalize(f.open(path, 0), newPayments(0, 0, 5))
+		f.sendUntilFinalized(f.openOutbox(path, 0), newPayments(0, 0, 5))
 	})
 }
 
@@ -201,14 +201,14 @@ func TestDeliveryOutlastsAnOutageAndABackfill(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 3)
-		f.finalize(f.open(f.newPath(), 0), batch[:2])
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), batch[:2])
 		f.advanceSlots(30)
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true})
 		stop := f.RunSlots(func(count int) {
 			f.setEveryBehavior(sdktest.Behavior{IsDown: count < 5, IsBackfilling: true, EarliestSlot: uint64(max(35-count, 0))})
 			f.Advance()
 		})
-		results, err := f.trySend(f.open(f.newPath(), 0), batch, outbox.StageFinalized)
+		results, err := f.trySend(f.openOutbox(f.newPath(), 0), batch, outbox.StageFinalized)
 		stop()
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
@@ -219,9 +219,9 @@ func TestLongQueueIsNotSubmittedAgain(t *testing.T) {
 	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		path, log := f.newPath(), &requestLog{next: f.Network}
-		f.acknowledge(f.open(path, 0), newPayments(0, 0, 300))
+		f.sendUntilAcknowledged(f.openOutbox(path, 0), newPayments(0, 0, 300))
 		second := f.openThrough(path, 0, log)
-		f.acknowledge(second, newPayments(0, 300, 1))
+		f.sendUntilAcknowledged(second, newPayments(0, 300, 1))
 		f.requireNoError(second.Close())
 		if log.submittedCount != 1 {
 			f.t.Errorf("%d transfers were submitted, expected 1", log.submittedCount)
@@ -233,8 +233,8 @@ func TestLookupFindsBothDirectionsAndNeverPays(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 1, 2) // To the accounts of members 1 and 2.
-		sender := f.open(f.newPath(), 0)
-		f.finalize(sender, batch[:1])
+		sender := f.openOutbox(f.newPath(), 0)
+		f.sendUntilFinalized(sender, batch[:1])
 		_, err := sender.Enqueue(f.t.Context(), batch[1:])
 		f.requireNoError(err)
 		defer f.runHealthySlots()()
@@ -268,7 +268,7 @@ func TestDeliverAllResumesTheQueue(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 3)
-		_, err := f.open(path, 0).Enqueue(f.t.Context(), batch)
+		_, err := f.openOutbox(path, 0).Enqueue(f.t.Context(), batch)
 		f.requireNoError(err)
 		stop := f.runFastSlots()
 		results, err := f.openWith(path, outbox.Options{DeliverAll: true}).WaitFor(f.t.Context(), batch, outbox.StageFinalized)
@@ -284,13 +284,13 @@ func TestNewAccountIsUsableOnceItsOpeningIsFinalized(t *testing.T) {
 		path := f.newPath()
 		f.ApplyOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{f.Genesis.Accounts[2].PublicKey}})
 		batch := []outbox.Payment{{UETR: outbox.UETR{1}, Recipient: sdktest.AccountCount, Amount: 9}}
-		if _, err := f.open(path, 0).Enqueue(f.t.Context(), batch); !errors.Is(err, outbox.ErrUnknownAccount) {
+		if _, err := f.openOutbox(path, 0).Enqueue(f.t.Context(), batch); !errors.Is(err, outbox.ErrUnknownAccount) {
 			f.t.Fatalf("error=%v, expected ErrUnknownAccount while a reorg can give the index to another member", err)
 		}
 		f.FinalizeHead()
-		f.finalize(f.open(path, 0), batch)
+		f.sendUntilFinalized(f.openOutbox(path, 0), batch)
 		for number := range 2 {
-			f.finalize(f.open(path, 0), newPayments(sdktest.AccountCount, number, 1))
+			f.sendUntilFinalized(f.openOutbox(path, 0), newPayments(sdktest.AccountCount, number, 1))
 		}
 	})
 }
@@ -298,8 +298,8 @@ func TestNewAccountIsUsableOnceItsOpeningIsFinalized(t *testing.T) {
 func TestCloseFailsWaitingCalls(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
-		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 3)
-		f.acknowledge(box, batch)
+		box, batch := f.openOutbox(f.newPath(), 0), newPayments(0, 0, 3)
+		f.sendUntilAcknowledged(box, batch)
 		var callers sync.WaitGroup
 		for _, payment := range batch {
 			callers.Go(func() {

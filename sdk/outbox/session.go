@@ -135,7 +135,7 @@ func (s *nodeSession) joinCompetitor(ctx context.Context) error {
 		return err
 	}
 	var sender *uint64
-	err := s.update(ctx, func() { sender, s.contestedSender = s.contestedSender, nil })
+	err := s.updateState(ctx, func() { sender, s.contestedSender = s.contestedSender, nil })
 	if err != nil || sender == nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func TestHungFsyncBlocksNeitherCallersNorClose(t *testing.T) {
 		options.Config, options.Nodes, options.Keys = f.Config, f.NewPool(0, f.Network), f.keys
 		box, err := outbox.Open(f.newPath(), options)
 		f.requireNoError(err)
-		f.finalize(box, newPayments(0, 0, 1))
+		f.sendUntilFinalized(box, newPayments(0, 0, 1))
 		defer time.Sleep(5 * time.Minute) // Simulated. The abandoned goroutines end.
 		disk.SetFaults(outbox.DiskFaults{OnSync: func() error {
 			time.Sleep(time.Minute)
@@ -52,7 +52,7 @@ func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
 		box, err := outbox.Open(f.newPath(), options)
 		f.requireNoError(err)
 		defer box.Close()
-		f.finalize(box, newPayments(0, 0, 1))
+		f.sendUntilFinalized(box, newPayments(0, 0, 1))
 		startTime := time.Now()
 		waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
 		disk.SetFaults(outbox.DiskFaults{OnWrite: waitForRecovery})
@@ -64,7 +64,7 @@ func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
 			f.t.Errorf("error=%v, expected nil or ErrPossiblyQueued", err)
 		}
 		waitForRecovery()
-		f.finalize(box, newPayments(0, 1, 1))
+		f.sendUntilFinalized(box, newPayments(0, 1, 1))
 	})
 	if duration > 6*time.Second {
 		t.Errorf("Enqueue returned after %s, expected at most 6s", duration)
@@ -79,7 +79,7 @@ func TestHungWriteOfResultDoesNotBlockDeliver(t *testing.T) {
 			var disk outbox.FaultyDisk
 			box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 1, 1)
 			batch[0].Digest, batch[0].ExpirySlot = digest, 900
-			f.acknowledge(box, batch)
+			f.sendUntilAcknowledged(box, batch)
 			time.Sleep(time.Second)
 			startTime := time.Now()
 			waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
@@ -93,7 +93,7 @@ func TestHungWriteOfResultDoesNotBlockDeliver(t *testing.T) {
 			}
 			stop()
 			waitForRecovery()
-			f.finalize(box, batch)
+			f.sendUntilFinalized(box, batch)
 		})
 	}
 }
@@ -138,7 +138,7 @@ func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 		_, err := box.Enqueue(f.t.Context(), slices.Concat(hung, working))
 		f.requireNoError(err)
 		startTime := time.Now()
-		f.acknowledge(box, working)
+		f.sendUntilAcknowledged(box, working)
 		if duration := time.Since(startTime); duration > 4*time.Second {
 			f.t.Errorf("working keys waited %s behind %d hung keys, expected at most 4s", duration, len(hung))
 		}
@@ -147,7 +147,7 @@ func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		stop()
-		f.finalize(box, hung)
+		f.sendUntilFinalized(box, hung)
 	})
 }
 
@@ -158,7 +158,7 @@ func TestHungReadDoesNotBlockItsCaller(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				var disk outbox.FaultyDisk
 				box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 0, 2)
-				f.finalize(box, batch[:1])
+				f.sendUntilFinalized(box, batch[:1])
 				startTime := time.Now()
 				waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
 				disk.SetFaults(outbox.DiskFaults{OnRead: waitForRecovery})
@@ -187,7 +187,7 @@ func TestHungReadDoesNotBlockItsCaller(t *testing.T) {
 				if queued, err := box.ListQueued(); err != nil || !slices.Equal(queued, expected) {
 					f.t.Errorf("queued=%v error=%v, expected %v", queued, err, expected)
 				}
-				f.finalize(box, newPayments(0, 0, 2))
+				f.sendUntilFinalized(box, newPayments(0, 0, 2))
 			})
 		})
 	}

@@ -66,7 +66,7 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 	if err == nil || isExpired {
 		err = s.querier.runQueries(requestContext, client, b.queries)
 	}
-	updateError := s.update(ctx, func() {
+	updateError := s.updateState(ctx, func() {
 		if errors.Is(err, sdk.ErrRateLimited) {
 			s.statistics.BackpressureCount++
 		}
@@ -120,7 +120,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 	if q.needsProbe && len(q.pending)-start+q.countWaiting() >= minProbedTransfers {
 		unincluded := max(start, q.includedCount)
 		if offset := slices.IndexFunc(q.pending[unincluded:], (*pendingTransfer).isForeign); offset >= 0 {
-			q.truncate(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
+			q.truncatePending(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
 		}
 		s.sequencer.deriveTransfers(q, math.MaxInt, s.writer.hasStamp)
 		s.sequencer.deriveTransfers(q, len(q.pending)+1, s.writer.assignStamp)
@@ -139,7 +139,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 				s.scheduler.blockQueue(q) // The node lacks a block that another node had.
 				return
 			}
-			q.truncate(index)
+			q.truncatePending(index)
 		}
 		s.sequencer.deriveTransfers(q, index+1, s.writer.assignStamp)
 		if index == len(q.pending) {

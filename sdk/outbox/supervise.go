@@ -35,7 +35,7 @@ func (s *supervisor) superviseQueues() {
 	for sdk.Sleep(s.ctx, s.slotDuration/2) == nil {
 		var overdue []batchItem
 		var node *sdk.Client
-		err := s.update(s.ctx, func() {
+		err := s.updateState(s.ctx, func() {
 			s.deliveries.checkFailures()
 			s.session.checkRecovery()
 			s.sequencer.evictIdleSigners(maxIdleSigners)
@@ -87,7 +87,7 @@ func (s *supervisor) queryStatuses(ctx context.Context, node *sdk.Client, items 
 		return err
 	}
 	s.reportExchange(Exchange{Client: node, RequestTime: requestTime, Answers: answers}, items)
-	return s.update(ctx, func() {
+	return s.updateState(ctx, func() {
 		for itemIndex, item := range items {
 			q, answer := item.queue, &answers[itemIndex]
 			index := q.findIndex(item.transfer)

@@ -68,8 +68,8 @@ func newSharedTask(function func(context.Context) error) *sharedTask {
 	return &sharedTask{function: function, semaphore: make(chan struct{}, 1)}
 }
 
-// run returns the outcome of a run that started after the call.
-func (t *sharedTask) run(ctx context.Context) error {
+// runTask returns the outcome of a run that started after the call.
+func (t *sharedTask) runTask(ctx context.Context) error {
 	earlierCount := t.startCount.Load()
 	select {
 	case t.semaphore <- struct{}{}:

@@ -87,7 +87,7 @@ func (m *Monitor) Poll(ctx context.Context, directory *devnetdir.Directory) (Sta
 	_ = group.Wait() // A node's failure is part of its status.
 
 	config := directory.Network.Config
-	status := summarize(nodes, config.SlotAt(time.Now().UnixMilli()))
+	status := summarizeNodes(nodes, config.SlotAt(time.Now().UnixMilli()))
 	for _, node := range nodes {
 		if node.State == string(sdk.NodeReady) && node.HeadSlot == status.HeadSlot {
 			if rate, err := m.measureRate(ctx, m.clients[node.Index], config, status); err == nil {
@@ -126,7 +126,7 @@ func pollNode(ctx context.Context, client *sdk.Client, node devnetdir.Node, isLo
 	return status
 }
 
-func summarize(nodes []NodeStatus, clockSlot int64) Status {
+func summarizeNodes(nodes []NodeStatus, clockSlot int64) Status {
 	status := Status{ClockSlot: clockSlot, DoRootsAgree: true, Nodes: nodes}
 	rootByPosition := map[types.Position]types.Root{}
 	for _, node := range nodes {

@@ -22,11 +22,11 @@ func newHealthyNodes(count int) []NodeStatus {
 func TestRootsAreComparedAtTheSamePosition(t *testing.T) {
 	nodes := newHealthyNodes(3)
 	nodes[1].FinalizedPosition, nodes[1].FinalizedStateRoot = types.Position{}, types.Root{2}
-	if status := summarize(nodes, 40); !status.DoRootsAgree {
+	if status := summarizeNodes(nodes, 40); !status.DoRootsAgree {
 		t.Errorf("summary=%q, expected a lagging node not to count as a disagreement", status.FormatSummary())
 	}
 	nodes[1].FinalizedPosition = nodes[0].FinalizedPosition
-	if summary := summarize(nodes, 40).FormatSummary(); !strings.Contains(summary, "ROOTS DIFFER") {
+	if summary := summarizeNodes(nodes, 40).FormatSummary(); !strings.Contains(summary, "ROOTS DIFFER") {
 		t.Errorf("summary=%q, expected the disagreement", summary)
 	}
 }
@@ -35,7 +35,7 @@ func TestLargeTableFitsAndShowsUnhealthyNodesFirst(t *testing.T) {
 	nodes := newHealthyNodes(600)
 	nodes[599].State = "diverged"
 	for maxRows, expectedLineCount := range map[int]int{24: 5, 4: 5, 3: 4} {
-		lines := strings.Split(strings.TrimSpace(summarize(nodes, 40).FormatTable(maxRows)), "\n")
+		lines := strings.Split(strings.TrimSpace(summarizeNodes(nodes, 40).FormatTable(maxRows)), "\n")
 		if len(lines) != expectedLineCount || !strings.Contains(lines[1], "diverged") || !strings.HasSuffix(lines[1], "599") {
 			t.Errorf("maxRows=%d: lines=%q, expected %d with node 599 first", maxRows, lines, expectedLineCount)
 		}
@@ -68,7 +68,7 @@ func TestRootsOfDifferentSegmentsAreNotCompared(t *testing.T) {
 	nodes := newHealthyNodes(2)
 	nodes[0].FinalizedPosition = types.NewSegmentPosition(32, 0, 1)
 	nodes[1].FinalizedPosition, nodes[1].FinalizedStateRoot = types.NewSegmentPosition(32, 0, 2), types.Root{2}
-	if status := summarize(nodes, 40); !status.DoRootsAgree {
+	if status := summarizeNodes(nodes, 40); !status.DoRootsAgree {
 		t.Errorf("summary=%q, expected no disagreement", status.FormatSummary())
 	}
 }

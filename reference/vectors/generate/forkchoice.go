@@ -28,7 +28,7 @@ func addImportCases(s *suite) {
 		s.importBlock(n.buildBlock(first, 1, body{}), rule.WrongSlot)
 		s.importBlock(n.buildFailed(first, 2).Block, rule.WrongStateRoot)
 		s.citeFailure("FC-IMPORT-5")
-		s.expect("result", s.run.ImportBlock(encodeTruncated(second.Block, 1)), string(rule.Malformed))
+		s.expectProperty("result", s.run.ImportBlock(encodeTruncated(second.Block, 1)), string(rule.Malformed))
 		s.expectHead(first)
 	})
 	n.addScript("import/forged_copy_does_not_block_the_real_one", 3, "FC-IMPORT-5", func(s script) {
@@ -187,7 +187,7 @@ func addFinalityCases(s *suite) {
 	n.addScript("finality/invalid_records", 14, "", func(s script) {
 		s.importChain(at(5))
 		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), rule.NoQuorum)
-		s.expect("result", s.run.AddRecord(vectors.Bytes{1}), string(rule.Malformed))
+		s.expectProperty("result", s.run.AddRecord(vectors.Bytes{1}), string(rule.Malformed))
 		s.expectFinalized(n.Origin, 0, n.Origin)
 	})
 
@@ -231,10 +231,10 @@ func addProposalCases(s *suite) {
 	second, competing := n.Extend(first, 2, body{}), n.Extend(n.Origin, 2, body{})
 	const rules = "FC-BUILD-1 FC-BUILD-2 FC-CERT-1"
 	n.addScript("propose/on_the_head", 2, rules, func(s script) {
-		s.expect("proposal", s.run.Propose(0), "none")
+		s.expectProperty("proposal", s.run.Propose(0), "none")
 		s.expectProposal(1, n.Origin, 0)
 		s.importChain(second)
-		s.expect("proposal", s.run.Propose(2), "none")
+		s.expectProperty("proposal", s.run.Propose(2), "none")
 		s.expectProposal(3, second, 0)
 		s.addQuorum(first, false)
 		s.expectProposal(3, second, 1)
@@ -272,7 +272,7 @@ func addProposalCases(s *suite) {
 	})
 	n.addScript("propose/certificate_too_old_when_imported", 34, rules, func(s script) {
 		s.importChain(n.extendPlain(first, 3))
-		s.expect("proposal", s.run.Propose(2), "none")
+		s.expectProperty("proposal", s.run.Propose(2), "none")
 	})
 	n.addScript("propose/certificate_under_other_sets", 3, rules, func(s script) {
 		unchanged := n.Extend(first, 2, body{})
@@ -308,7 +308,7 @@ func addDivergenceCases(s *suite) {
 		s.expectProposal(2, first, 0)
 	})
 	add("certificate_after_the_block", true, func(s script) {
-		s.publish("block", failed.Block, "accept")
+		s.publishMessage("block", failed.Block, "accept")
 		s.addQuorum(failed, false)
 		s.expectDiverged(true)
 		s.importChain(n.Extend(first, 5, body{}))
@@ -324,7 +324,7 @@ func addDivergenceCases(s *suite) {
 	})
 	add("certificate_in_a_descendant", true, func(s script) {
 		fail(s)
-		s.publish("block", n.extendPlain(failed, 3).Block, "ignore:unknown_parent")
+		s.publishMessage("block", n.extendPlain(failed, 3).Block, "ignore:unknown_parent")
 	})
 	add("body_of_a_descendant_is_not_checked", true, func(s script) {
 		fail(s)

@@ -197,7 +197,7 @@ func addHighestCertificateCases(s *suite) {
 		s.expectHighest(9)
 		// This block finalizes checkpoint, and only then is its certificate for kept tested.
 		s.importChain(n.ExtendCertified(kept, 10, body{}))
-		s.expect("finalized root", s.run.Store.GetFinalized().Block.Root(), checkpoint.Block.Root())
+		s.expectProperty("finalized root", s.run.Store.GetFinalized().Block.Root(), checkpoint.Block.Root())
 		s.expectHighest(9)
 	})
 	n.addScript("highest/first_of_equals", 2, rules, func(s script) {
@@ -223,23 +223,23 @@ func addVersion2GossipCases(s *suite) {
 				Nodes: []types.RouteNode{{DirectAddress: []byte("127.0.0.1:9001")}}})
 		}
 		substitute := skipping.Block.Header.Proposer
-		s.publish("route", buildRoute(substitute, 1), "ignore:wrong_proposer")
+		s.publishMessage("route", buildRoute(substitute, 1), "ignore:wrong_proposer")
 		for sequence, head := range []snapshot{n.getAncestor(absent, 2), absent} {
 			s.importChain(head)
-			s.publish("route", buildRoute(substitute, uint64(sequence)), "accept")
-			s.publish("route", buildRoute(5, uint64(sequence)), "accept")
-			s.publish("route", buildRoute((substitute+1)%5, uint64(sequence)), "ignore:wrong_proposer")
+			s.publishMessage("route", buildRoute(substitute, uint64(sequence)), "accept")
+			s.publishMessage("route", buildRoute(5, uint64(sequence)), "accept")
+			s.publishMessage("route", buildRoute((substitute+1)%5, uint64(sequence)), "ignore:wrong_proposer")
 		}
-		s.publish("block", n.Alter(skipping.Block, func(b *signedBlock) { b.Header.Proposer = 5 }), "reject:wrong_proposer")
-		s.publish("block", skipping.Block, "accept")
-		s.publish("block", n.Extend(n.getAncestor(absent, 4), slot, body{}).Block, "accept")
+		s.publishMessage("block", n.Alter(skipping.Block, func(b *signedBlock) { b.Header.Proposer = 5 }), "reject:wrong_proposer")
+		s.publishMessage("block", skipping.Block, "accept")
+		s.publishMessage("block", n.Extend(n.getAncestor(absent, 4), slot, body{}).Block, "accept")
 	})
 	n.addScript("gossip/block_limit_of_the_parent", 3, "GOSSIP-MANIFEST-3 STF-LIMIT-1", func(s script) {
 		raised := n.applyOperation(first, 0, types.SetBlockLimit{BlockLimit: 3000})
 		s.importChain(raised)
-		s.publish("manifest", n.buildManifest(n.Extend(first, 3, body{}).Block, 17), "reject:too_many_transfers")
-		s.publish("manifest", n.buildManifest(n.Extend(raised, 3, body{}).Block, 3001), "reject:too_many_transfers")
-		s.publish("manifest", n.buildManifest(n.Extend(raised, 3, body{}).Block, 3000), "accept")
+		s.publishMessage("manifest", n.buildManifest(n.Extend(first, 3, body{}).Block, 17), "reject:too_many_transfers")
+		s.publishMessage("manifest", n.buildManifest(n.Extend(raised, 3, body{}).Block, 3001), "reject:too_many_transfers")
+		s.publishMessage("manifest", n.buildManifest(n.Extend(raised, 3, body{}).Block, 3000), "accept")
 	})
 	n.addScript("rollback/parameters", 5, "FC-HEAD-1 FC-IMPORT-5", func(s script) {
 		content := n.withSequence(first, 1, types.SetBlockLimit{BlockLimit: 1}, types.SetAccountAllowance{Member: 1, Allowance: 2}, newOpenAccounts(2))

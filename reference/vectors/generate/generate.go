@@ -97,8 +97,8 @@ func newVersion3Suite(name string, sections ...func(*suite)) *suite {
 	return &suite{name: "v3/" + name, version: types.Version3, sections: sections}
 }
 
-// require records an error unless actual, a property of the case with the given name, is as expected.
-func (s *suite) require(name string, actual, expected any) {
+// requireEqual records an error unless actual, a property of the case with the given name, is as expected.
+func (s *suite) requireEqual(name string, actual, expected any) {
 	if fmt.Sprint(actual) != fmt.Sprint(expected) {
 		s.errs = append(s.errs, fmt.Errorf("%s/%s: actual=%v, expected %v", s.name, name, actual, expected))
 	}
@@ -116,7 +116,7 @@ func (s *suite) addFailing(name string, input vectors.Input, rules string) {
 
 func (s *suite) addCase(name string, input vectors.Input, failingRules, passingRules string) {
 	c := vectors.NewCase(s.name+"/"+name, input)
-	s.require(name, c.Fails, strings.Fields(failingRules))
+	s.requireEqual(name, c.Fails, strings.Fields(failingRules))
 	s.appendCase(c, passingRules)
 }
 

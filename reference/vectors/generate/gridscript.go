@@ -88,7 +88,7 @@ func (g *gridScript) applyStep(step vectors.GridStep, expected string) {
 	for _, sum := range results.Sums {
 		effects = append(effects, g.describeVotes("sum", must(sum.Votes.Compress())))
 	}
-	g.require(fmt.Sprintf("%s: effects of step %d", g.caseName, len(g.run.Input.Steps)-1), strings.Join(effects, " "), expected)
+	g.requireEqual(fmt.Sprintf("%s: effects of step %d", g.caseName, len(g.run.Input.Steps)-1), strings.Join(effects, " "), expected)
 }
 
 func (g *gridScript) advanceClock(durationMs int64, expected string) {

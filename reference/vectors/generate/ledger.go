@@ -19,7 +19,7 @@ func addLedgerCases(s *suite) {
 	}
 	accept := func(name string, parent snapshot, results []uint8, transfers ...types.Transfer) snapshot {
 		tip := n.Extend(parent, parent.Block.Header.Position.GetSlot()+1, body{Transfers: n.ChainTransfers(parent.State, transfers...)})
-		n.require(name, tip.Block.Body.Results, results)
+		n.requireEqual(name, tip.Block.Body.Results, results)
 		n.acceptChain("transfer/"+name, tip, listRules("STF-TRANSFER", 1, 7)+"STF-LEDGER-1")
 		return tip
 	}

@@ -27,7 +27,7 @@ func (n network) buildManifest(block *signedBlock, transferCount int) *manifest 
 func (s script) publishEditedManifest(original *manifest, edit func(*manifest), result string) {
 	edited := ssz.Clone(original)
 	edit(edited)
-	s.publish("manifest", edited, result)
+	s.publishMessage("manifest", edited, result)
 }
 
 func addManifestTopicCases(s *suite) {
@@ -40,14 +40,14 @@ func addManifestTopicCases(s *suite) {
 
 	for _, transferCount := range []int{1, 1023, 1024, 1025, 2048, 2049, transferLimit} {
 		n.addScript(fmt.Sprintf("manifest/%d_transfers", transferCount), 1, rules, func(s script) {
-			s.publish("manifest", n.buildManifest(first.Block, transferCount), "accept")
+			s.publishMessage("manifest", n.buildManifest(first.Block, transferCount), "accept")
 			s.expectHead(n.Origin)
 		})
 	}
 	// The slot is in the future, which shows the precedence of GOSSIP-MANIFEST-1.
 	n.addScript("manifest/malformed", 1, rules, func(s script) {
 		s.publishMalformed("manifest", valid)
-		s.publish("manifest", n.buildManifest(second.Block, 0), "reject:malformed_manifest")
+		s.publishMessage("manifest", n.buildManifest(second.Block, 0), "reject:malformed_manifest")
 		for _, edit := range []func(*manifest){
 			func(m *manifest) { m.Block.Body.Transfers = make([]types.SignedTransfer, 1) },
 			func(m *manifest) { m.Block.Body.Results = m.Block.Body.Results[1:] },
@@ -63,9 +63,9 @@ func addManifestTopicCases(s *suite) {
 	})
 	n.addScript("manifest/checks", 1, rules, func(s script) {
 		s.citeFailure("GOSSIP-MANIFEST-2")
-		s.publish("manifest", valid, "ignore:future_slot")
+		s.publishMessage("manifest", valid, "ignore:future_slot")
 		s.run.SetClock(n.Config.SlotStartMs(2) - types.ClockToleranceMs)
-		s.publish("manifest", valid, "ignore:unknown_parent")
+		s.publishMessage("manifest", valid, "ignore:unknown_parent")
 		s.importChain(first)
 		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Position = types.NewPlainPosition(0) }, "ignore:old_slot")
 		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Position = types.NewPlainPosition(1) }, "reject:wrong_slot")
@@ -80,38 +80,38 @@ func addManifestTopicCases(s *suite) {
 		} {
 			s.publishEditedManifest(valid, edit, "reject:wrong_body_root")
 		}
-		s.publish("manifest", valid, "accept")
+		s.publishMessage("manifest", valid, "accept")
 		s.publishEditedManifest(valid, func(m *manifest) { m.PartRoots[0][0] ^= 1 }, "ignore:duplicate")
-		s.publish("manifest", n.buildManifest(second.Block, 1), "accept")
-		s.publish("manifest", n.buildManifest(second.Block, 2), "ignore:duplicate")
+		s.publishMessage("manifest", n.buildManifest(second.Block, 1), "accept")
+		s.publishMessage("manifest", n.buildManifest(second.Block, 2), "ignore:duplicate")
 		s.setSlot(35)
-		s.publish("manifest", valid, "ignore:old_slot")
+		s.publishMessage("manifest", valid, "ignore:old_slot")
 	})
 	n.addScript("manifest/past_the_block_limit", 1, rules, func(s script) {
-		s.publish("manifest", n.buildManifest(second.Block, transferLimit+1), "ignore:future_slot")
+		s.publishMessage("manifest", n.buildManifest(second.Block, transferLimit+1), "ignore:future_slot")
 		for excess := range 3 {
-			s.publish("manifest", n.buildManifest(first.Block, transferLimit+1+excess), "reject:too_many_transfers")
+			s.publishMessage("manifest", n.buildManifest(first.Block, transferLimit+1+excess), "reject:too_many_transfers")
 		}
-		s.publish("manifest", n.buildManifest(first.Block, transferLimit), "accept")
+		s.publishMessage("manifest", n.buildManifest(first.Block, transferLimit), "accept")
 	})
 	n.addScript("manifest/topics_count_separately", 1, rules+" GOSSIP-BLOCK-3", func(s script) {
 		for amount, topics := range [][]string{{"manifest", "block"}, {"block", "manifest"}} {
 			block := n.Extend(n.Origin, 1, n.withPayment(n.Origin, uint64(1+amount))).Block
 			blockManifest, _ := types.SplitBlock(block)
 			for _, topic := range topics {
-				s.publish(topic, map[string]any{"block": block, "manifest": blockManifest}[topic], "accept")
+				s.publishMessage(topic, map[string]any{"block": block, "manifest": blockManifest}[topic], "accept")
 			}
 		}
 	})
 	n.addScript("manifest/accepted_without_an_assembly", 6, rules, func(s script) {
 		for slot := uint64(6); slot > 0; slot-- {
-			s.publish("manifest", n.buildManifest(n.extendThrough(n.Origin, slot).Block, 1), "accept")
+			s.publishMessage("manifest", n.buildManifest(n.extendThrough(n.Origin, slot).Block, 1), "accept")
 		}
 	})
 	n.addScript("manifest/certificate_in_a_descendant", 2, rules+" FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
 		failed := n.buildFailed(n.Origin, 1)
 		s.importBlock(failed.Block, rule.WrongStateRoot)
-		s.publish("manifest", n.buildManifest(n.extendPlain(failed, 2).Block, 1025), "ignore:unknown_parent")
+		s.publishMessage("manifest", n.buildManifest(n.extendPlain(failed, 2).Block, 1025), "ignore:unknown_parent")
 		s.expectDiverged(true)
 	})
 }
@@ -131,25 +131,25 @@ func addPreviewTopicCases(s *suite) {
 	}
 	n.addScript("preview/checks", 5, listRules("GOSSIP-PREVIEW", 1, 5), func(s script) {
 		s.publishMalformed("preview", build(first, 6, 0, 1))
-		s.publish("preview", build(first, 9, 16, 1), "reject:malformed")
-		s.publish("preview", build(first, 9, 0, 0), "reject:malformed")
-		s.publish("preview", build(first, 4, 0, 1), "ignore:wrong_route_slot")
-		s.publish("preview", build(first, 7, 0, 1), "ignore:wrong_route_slot")
-		s.publish("preview", build(first, 6, 0, 1), "ignore:wrong_proposer")
-		s.publish("route", buildRoute(6, 1, first, second), "accept")
+		s.publishMessage("preview", build(first, 9, 16, 1), "reject:malformed")
+		s.publishMessage("preview", build(first, 9, 0, 0), "reject:malformed")
+		s.publishMessage("preview", build(first, 4, 0, 1), "ignore:wrong_route_slot")
+		s.publishMessage("preview", build(first, 7, 0, 1), "ignore:wrong_route_slot")
+		s.publishMessage("preview", build(first, 6, 0, 1), "ignore:wrong_proposer")
+		s.publishMessage("route", buildRoute(6, 1, first, second), "accept")
 		forged := build(first, 6, 15, 2)
 		forged.PublicKey = second
-		s.publish("preview", forged, "reject:bad_preview")
-		s.publish("preview", build(second, 6, 15, 2), "accept")
-		s.publish("preview", forged, "ignore:duplicate")
-		s.publish("preview", build(first, 6, 0, 4), "ignore:duplicate")
-		s.publish("preview", build(first, 6, 0, 1), "accept")
-		s.publish("route", buildRoute(6, 2, second), "accept")
-		s.publish("preview", build(first, 6, 1, 1), "ignore:wrong_proposer")
+		s.publishMessage("preview", forged, "reject:bad_preview")
+		s.publishMessage("preview", build(second, 6, 15, 2), "accept")
+		s.publishMessage("preview", forged, "ignore:duplicate")
+		s.publishMessage("preview", build(first, 6, 0, 4), "ignore:duplicate")
+		s.publishMessage("preview", build(first, 6, 0, 1), "accept")
+		s.publishMessage("route", buildRoute(6, 2, second), "accept")
+		s.publishMessage("preview", build(first, 6, 1, 1), "ignore:wrong_proposer")
 		s.setSlot(6)
-		s.publish("preview", build(second, 6, 1, 2), "accept")
-		s.publish("preview", build(second, 6, 2, 1), "ignore:duplicate")
+		s.publishMessage("preview", build(second, 6, 1, 2), "accept")
+		s.publishMessage("preview", build(second, 6, 2, 1), "ignore:duplicate")
 		s.importChain(n.Extend(n.Origin, 6, body{}))
-		s.publish("preview", build(second, 6, 2, 1), "ignore:wrong_route_slot")
+		s.publishMessage("preview", build(second, 6, 2, 1), "ignore:wrong_route_slot")
 	})
 }

@@ -77,7 +77,7 @@ func addNonceStepCases(s *suite) {
 	n.rejectBody("nonce/orphaned_rotation", replaced, withOperations(abandoned.Operations[1]), "GOV-3")
 	n.addScript("nonce/orphaned_rotation_in_gossip", 1, "GOSSIP-OPERATION-3", func(s script) {
 		s.importChain(replaced)
-		s.publish("operation", abandoned.Operations[1], "ignore:wrong_operation_nonce")
-		s.publish("operation", n.BuildOperation(replaced.State, 1, revoke), "accept")
+		s.publishMessage("operation", abandoned.Operations[1], "ignore:wrong_operation_nonce")
+		s.publishMessage("operation", n.BuildOperation(replaced.State, 1, revoke), "accept")
 	})
 }

@@ -156,7 +156,7 @@ func addBundleCases(s *suite) {
 	type bundle = types.CheckpointBundle
 	n := s.newNetwork()
 	accept := func(name string, valid *bundle, headerCount int) {
-		s.require(name, len(valid.Anchor.Headers), headerCount)
+		s.requireEqual(name, len(valid.Anchor.Headers), headerCount)
 		s.addPassing(name, vectors.Bundle{Genesis: n.encodedGenesis, Bundle: vectors.Encode(valid)}, listRules("CHECKPOINT", 1, 4)+"CHECKPOINT-CHUNK-1 FC-FINAL-4")
 	}
 	tip, handoffs := n.buildTwoHandoffs()
@@ -223,7 +223,7 @@ func addReceiptCases(s *suite) {
 	paying := n.Extend(n.Origin, 3, body{Transfers: n.ChainTransfers(n.Origin.State, slices.Repeat([]types.Transfer{builder.NewTransfer(0, 1, 30)}, 35)...)})
 	build := func(name string, target snapshot, index, linkCount int, handoffs ...record) *receipt {
 		built := must(proofs.BuildReceipt(n.Chain, types.Handoffs{Records: handoffs}, n.buildFullRecord(target), paying.Block, index, n.GetHeader))
-		s.require(name, len(built.Links), linkCount)
+		s.requireEqual(name, len(built.Links), linkCount)
 		s.addPassing(name, vectors.Receipt{Genesis: n.encodedGenesis, Receipt: vectors.Encode(built)}, listRules("RECEIPT", 1, 4))
 		return built
 	}

@@ -12,7 +12,7 @@ import (
 
 func (n network) acceptBundle(name string, proof record, anchor snapshot, handoffs ...record) *types.CheckpointBundle {
 	bundle := must(proofs.BuildCheckpoint(n.Config, types.Handoffs{Records: handoffs}, proof, n.GetSnapshot))
-	n.require(name, bundle.Block.Root(), anchor.Block.Root())
+	n.requireEqual(name, bundle.Block.Root(), anchor.Block.Root())
 	n.addPassing(name, vectors.Bundle{Genesis: n.encodedGenesis, Bundle: vectors.Encode(bundle)}, listRules("CHECKPOINT", 1, 4)+"CHECKPOINT-CHUNK-1 FC-FINAL-4")
 	return bundle
 }
@@ -25,7 +25,7 @@ func (n network) acceptBlockBundle(name string, source, anchor snapshot, handoff
 // acceptReceipt adds the receipt of the first transfer of paying.
 func (n network) acceptReceipt(name string, proof record, paying snapshot, linkCount int) *types.Receipt {
 	receipt := must(proofs.BuildReceipt(n.Chain, types.Handoffs{}, proof, paying.Block, 0, n.GetHeader))
-	n.require(name, len(receipt.Links), linkCount)
+	n.requireEqual(name, len(receipt.Links), linkCount)
 	n.addPassing(name, vectors.Receipt{Genesis: n.encodedGenesis, Receipt: vectors.Encode(receipt)}, listRules("RECEIPT", 1, 4))
 	return receipt
 }

@@ -55,7 +55,7 @@ func addReadinessCases(s *suite) {
 		for _, edit := range edits {
 			edit(&v)
 		}
-		s.require(name, readiness.Decide(v).Reason, expectedReason)
+		s.requireEqual(name, readiness.Decide(v).Reason, expectedReason)
 		s.appendCase(vectors.NewCase(s.name+"/"+name, vectors.NewReadiness(v)), "SYNC-READY-1")
 	}
 	newLive := func() view { return newAgreeingView(99, 100) }

@@ -29,7 +29,7 @@ func editTransfer(transfer types.Transfer, edit func(*types.Transfer)) types.Tra
 // extendWithResults adds a block with transfers in the slot after parent, and requires their results.
 func (n network) extendWithResults(name string, parent snapshot, results []uint8, transfers ...types.Transfer) snapshot {
 	tip := n.Extend(parent, getPosition(parent).GetSlot()+1, body{Transfers: n.ChainTransfers(parent.State, transfers...)})
-	n.require(name, tip.Block.Body.Results, results)
+	n.requireEqual(name, tip.Block.Body.Results, results)
 	return tip
 }
 
@@ -53,7 +53,7 @@ func addReferenceCases(s *suite) {
 	n.acceptResults("reference/differs_in_one_byte", first, []uint8{0, 0},
 		editTransfer(pay(0, 1, 7, 0), func(t *types.Transfer) { t.Reference[0] = 1 }), editTransfer(pay(0, 1, 7, 0), func(t *types.Transfer) { t.Reference[8] = 1 }))
 	zero := n.acceptResults("reference/zero", n.Origin, []uint8{0, 0}, pay(0, 0, 7, 0), pay(0, 0, 7, 0))
-	n.require("reference/zero", zero.State.Core.Ledgers[0].ReferenceCount, 0)
+	n.requireEqual("reference/zero", zero.State.Core.Ledgers[0].ReferenceCount, 0)
 	n.acceptResults("reference/every_other_result_decides", n.Origin, []uint8{1, 2, 3, 5, 5, 5},
 		editTransfer(pay(0, 1, 7, 0), expire), editTransfer(pay(0, 2, 7, 0), overdraw), editTransfer(pay(0, 3, 7, 0), misdirect),
 		pay(0, 1, 7, 0), pay(0, 2, 7, 0), pay(0, 3, 7, 0))
@@ -67,7 +67,7 @@ func addReferenceCases(s *suite) {
 
 	lastSlot := editTransfer(pay(0, 2, 7, 0), func(t *types.Transfer) { t.ExpirySlot = 1 })
 	later := n.ExtendAt(first, segmentAt(1, 3, 1), body{Transfers: n.ChainTransfers(first.State, pay(0, 1, 7, 0), lastSlot)})
-	n.require("reference/in_a_later_segment", later.Block.Body.Results, []uint8{5, 0})
+	n.requireEqual("reference/in_a_later_segment", later.Block.Body.Results, []uint8{5, 0})
 	n.acceptChain("reference/in_a_later_segment", later, "STF-LEDGER-1 STF-LEDGER-2")
 
 	for _, result := range []uint8{types.ResultSettled, types.ResultUnchecked} {
@@ -100,7 +100,7 @@ func addBlockingCases(s *suite) {
 	content.Transfers = n.ChainTransfers(n.Origin.State, pay(1, 0, 1))
 	blocking := n.Extend(n.Origin, 1, content)
 	next := n.ExtendSegment(blocking, body{Transfers: n.ChainTransfers(blocking.State, pay(1, 0, 1))})
-	n.require("blocked/from_the_next_segment", slices.Concat(blocking.Block.Body.Results, next.Block.Body.Results), []uint8{0, 7})
+	n.requireEqual("blocked/from_the_next_segment", slices.Concat(blocking.Block.Body.Results, next.Block.Body.Results), []uint8{0, 7})
 	n.acceptChain("blocked/from_the_next_segment", next, "GOV-BLOCK-1 STF-LEDGER-3")
 
 	tip := n.Origin
@@ -154,7 +154,7 @@ func addWindowCases(s *suite) {
 	extend := func(ledger ids, results []uint8, transfers ...types.Transfer) {
 		tip = n.extendWithResults(name, tip, results, transfers...)
 		actual := tip.State.Core.Ledgers[0]
-		n.require(name, ids{actual.EvictedWriter, actual.EvictedHeight, actual.OtherHeight}, ledger)
+		n.requireEqual(name, ids{actual.EvictedWriter, actual.EvictedHeight, actual.OtherHeight}, ledger)
 		blocks = append(blocks, vectors.Encode(n.Alter(tip.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 })), vectors.Encode(tip.Block))
 	}
 	// Entry 4,096 evicts nothing.

@@ -22,18 +22,18 @@ func (n network) addScript(name string, clockSlot uint64, passingRules string, w
 	s := script{n, name, vectors.StartForkChoice(n.encodedGenesis)}
 	s.setSlot(clockSlot)
 	write(s)
-	s.expect("recovery count", s.run.Store.GetRecoveryCount(), 0)
+	s.expectProperty("recovery count", s.run.Store.GetRecoveryCount(), 0)
 	n.appendCase(vectors.AssembleCase(n.name+"/"+name, s.run.Input, s.run.GetOutput(), s.run.Failures), passingRules)
 }
 
-func (s script) expect(property string, actual, expected any) {
-	s.require(fmt.Sprintf("%s: %s after step %d", s.caseName, property, len(s.run.Input.Steps)-1), actual, expected)
+func (s script) expectProperty(property string, actual, expected any) {
+	s.requireEqual(fmt.Sprintf("%s: %s after step %d", s.caseName, property, len(s.run.Input.Steps)-1), actual, expected)
 }
 
 func (s script) setSlot(slot uint64) { s.run.SetClock(s.Config.SlotStartMs(slot)) }
 
 func (s script) importBlock(block *signedBlock, result rule.Code) {
-	s.expect("result", s.run.ImportBlock(vectors.Encode(block)), string(result))
+	s.expectProperty("result", s.run.ImportBlock(vectors.Encode(block)), string(result))
 }
 
 // importChain imports those ancestors of tip that are after the finalized block and not in the tree.
@@ -46,17 +46,18 @@ func (s script) importChain(tip snapshot) {
 }
 
 func (s script) addRecord(r record, result rule.Code) {
-	s.expect("result", s.run.AddRecord(vectors.Encode(r)), string(result))
+	s.expectProperty("result", s.run.AddRecord(vectors.Encode(r)), string(result))
 }
 
-func (s script) publish(topic string, message any, result string) {
-	s.expect("result", s.run.Publish(topic, vectors.Encode(message)), result)
+func (s script) publishMessage(topic string, message any, result string) {
+	s.expectProperty("result", s.run.Publish(topic, vectors.Encode(message)), result)
 }
 
 func (s script) addCertificate(certificate types.Certificate, result rule.Code) {
 	data := certificate.Data
-	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockPosition().GetSlot()) && !s.run.Store.IsOldSlot(data.GetBlockPosition().GetSlot()), true)
-	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), string(result))
+	s.expectProperty("slot is current",
+		!s.run.Store.IsFutureSlot(data.GetBlockPosition().GetSlot()) && !s.run.Store.IsOldSlot(data.GetBlockPosition().GetSlot()), true)
+	s.expectProperty("result", s.run.AddCertificate(vectors.Encode(certificate)), string(result))
 }
 
 // addBlockProof adds the finalize votes of all groups for target.
@@ -66,7 +67,7 @@ func (s script) addBlockProof(target snapshot) {
 
 func (s script) expectHighest(position uint64) {
 	highest, _ := s.run.Store.GetHighestCertificate()
-	s.expect("highest certificate", highest.Data.Position, position)
+	s.expectProperty("highest certificate", highest.Data.Position, position)
 }
 
 // addQuorum adds a certificate for target by exactly a quorum of the genesis set.
@@ -79,21 +80,21 @@ func (s script) addQuorum(target snapshot, commit bool) {
 }
 
 func (s script) expectProposal(slot uint64, parent snapshot, certified uint64) {
-	s.expect("proposal", s.run.Propose(slot), fmt.Sprintf("%s:%d", parent.Block.Root(), certified))
+	s.expectProperty("proposal", s.run.Propose(slot), fmt.Sprintf("%s:%d", parent.Block.Root(), certified))
 }
 
 func (s script) expectHead(head snapshot) {
-	s.expect("head", s.run.Store.GetHead().Block.Root(), head.Block.Root())
+	s.expectProperty("head", s.run.Store.GetHead().Block.Root(), head.Block.Root())
 }
 
 func (s script) expectFinalized(finalized snapshot, horizon uint64, checkpoint snapshot) {
-	s.expect("finalized block", s.run.Store.GetFinalized().Block.Root(), finalized.Block.Root())
-	s.expect("finalized horizon", s.run.Store.GetFinalizedHorizon(), horizon)
-	s.expect("checkpoint", s.run.Store.GetCheckpoint().Root(), checkpoint.Block.Root())
+	s.expectProperty("finalized block", s.run.Store.GetFinalized().Block.Root(), finalized.Block.Root())
+	s.expectProperty("finalized horizon", s.run.Store.GetFinalizedHorizon(), horizon)
+	s.expectProperty("checkpoint", s.run.Store.GetCheckpoint().Root(), checkpoint.Block.Root())
 }
 
 func (s script) expectDiverged(isDiverged bool) {
-	s.expect("is_diverged", s.run.Store.IsDiverged(), isDiverged)
+	s.expectProperty("is_diverged", s.run.Store.IsDiverged(), isDiverged)
 }
 
 // citeFailure marks a rule that passes on another rule's code as shown failing.

@@ -87,7 +87,7 @@ func addPositionCases(s *suite) {
 func addSegmentProposerCases(s *suite) {
 	n := s.newNetwork()
 	accept := func(name string, tip snapshot, proposer uint64) {
-		n.require(name, tip.Block.Header.Proposer, proposer)
+		n.requireEqual(name, tip.Block.Header.Proposer, proposer)
 		n.acceptChain("proposer/"+name, tip, "SET-7 STF-HEADER-3")
 		forged := n.Alter(tip.Block, func(b *signedBlock) { b.Header.Proposer = (proposer + 1) % 6 })
 		n.rejectBlock("proposer/"+name+"/other_group", n.getParent(tip), forged, "STF-HEADER-3")
@@ -114,7 +114,7 @@ func addSegmentProposerCases(s *suite) {
 	for _, age := range (ids{types.MaxCertificateAge, types.MaxCertificateAge + 1}) {
 		name := fmt.Sprintf("proposer/backup_%d_slots_after_the_justified_slot", age)
 		tip := n.ExtendAt(n.extendWithSigners(n.Extend(absent, slot-age, body{}), 1, 0, 1, 2, 3, 4), segmentAt(slot-2, 2, 1), body{})
-		n.require(name, tip.Block.Header.Proposer == 5, age > types.MaxCertificateAge)
+		n.requireEqual(name, tip.Block.Header.Proposer == 5, age > types.MaxCertificateAge)
 		n.acceptChain(name, tip, "SET-7")
 	}
 }
@@ -171,8 +171,8 @@ func addSegmentCertificateCases(s *suite) {
 
 	partial := n.ExtendSegment(second, withCertificate(n.Certify(second, ids{0, 1, 2, 3}, nil)))
 	partial = n.ExtendSegment(n.extendWithSigners(partial, 1, 0, 1, 2, 4), body{})
-	n.require("segment/counted_once_a_slot", partial.State.Core.Missed, []uint8{0, 0, 0, 1, 0, 1})
-	n.require("segment/counted_once_a_slot", partial.State.Core.Participation, ids{1, 1, 1, 0, 1, 0})
+	n.requireEqual("segment/counted_once_a_slot", partial.State.Core.Missed, []uint8{0, 0, 0, 1, 0, 1})
+	n.requireEqual("segment/counted_once_a_slot", partial.State.Core.Participation, ids{1, 1, 1, 0, 1, 0})
 	n.acceptChain("segment/counted_once_a_slot", partial, "STF-CERT-7")
 
 	addSegmentCheckpointCases(s)
@@ -181,7 +181,7 @@ func addSegmentCertificateCases(s *suite) {
 func addSegmentCheckpointCases(s *suite) {
 	n := s.newNetwork()
 	accept := func(name string, tip, checkpoint snapshot) {
-		n.require(name, tip.State.Core.Justified.Root, checkpoint.Block.Root())
+		n.requireEqual(name, tip.State.Core.Justified.Root, checkpoint.Block.Root())
 		n.acceptChain("checkpoint/"+name, tip, "STF-CERT-7")
 	}
 	beforeBoundary := n.extendSlots(n.Origin, 2, 3)
@@ -218,8 +218,8 @@ func addAttendanceCases(s *suite) {
 	}
 	accept := func(name string, edit func(data *types.VoteData)) {
 		tip := n.Extend(last, 3, withAttendance(certifyEdited(edit)))
-		n.require(name, tip.State.Core.Missed, []uint8{0, 0, 0, 0, 0, 1})
-		n.require(name, tip.State.Core.Participation, ids{1, 1, 1, 1, 1, 0})
+		n.requireEqual(name, tip.State.Core.Missed, []uint8{0, 0, 0, 0, 0, 1})
+		n.requireEqual(name, tip.State.Core.Participation, ids{1, 1, 1, 1, 1, 0})
 		n.acceptChain("attendance/"+name, tip, "STF-CERT-9 STF-CERT-7 STF-HEADER-6 SSZ-5")
 	}
 	accept("first_segment", func(*types.VoteData) {})
@@ -260,7 +260,7 @@ func addSegmentSetCases(s *suite) {
 	beforePromotion := n.extendSlots(changed, 2, 4)
 	n.acceptSets("sets/pending_in_the_boundary_slot", beforePromotion, 0, pendingIDs, rules)
 	promoted := n.extendSegments(beforePromotion, 2)
-	n.require("sets/promotion_inside_a_slot", promoted.Block.Header.Proposer, removed)
+	n.requireEqual("sets/promotion_inside_a_slot", promoted.Block.Header.Proposer, removed)
 	n.acceptSets("sets/promotion_inside_a_slot", promoted, 1, nil, rules)
 	n.acceptSets("sets/view_change_after_a_promotion", n.ExtendAt(n.getParent(promoted), segmentAt(4, 1, 1), body{}), 1, nil, rules)
 

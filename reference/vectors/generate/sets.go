@@ -17,8 +17,8 @@ import (
 // acceptSets is acceptChain for a tip whose set number and pending group ids are as given.
 func (n network) acceptSets(name string, tip snapshot, setNumber uint64, pendingIDs ids, rules string) {
 	sets := tip.State.Core.Sets
-	n.require(name, sets.SetNumber, setNumber)
-	n.require(name, builder.GetGroupIDs(types.Sets{Active: sets.Pending}), pendingIDs)
+	n.requireEqual(name, sets.SetNumber, setNumber)
+	n.requireEqual(name, builder.GetGroupIDs(types.Sets{Active: sets.Pending}), pendingIDs)
 	n.acceptChain(name, tip, rules)
 }
 
@@ -194,7 +194,7 @@ func addRemovalCases(s *suite) {
 	n.acceptSets("removal/conviction_during_a_set_change_during_a_stall", tip, 1, ids{0, 2, 3, 4, 5}, rule+" STF-EVIDENCE-5")
 	retired := n.extendTo(changed, 6)
 	_, isInSet := consensus.FindEntry(retired.State.Core.Sets.Active, 1)
-	n.require("removal/retired_offender", isInSet, false)
+	n.requireEqual("removal/retired_offender", isInSet, false)
 	n.acceptSets("removal/retired_offender", n.ExtendCertified(retired, 7, n.withConvictions(retired, 1)), 1, nil, rule+" STF-EVIDENCE-2")
 	content = changed.Block.Body
 	content.VoteEvidence = n.withConvictions(changed, 6).VoteEvidence

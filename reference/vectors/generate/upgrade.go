@@ -52,7 +52,7 @@ func addUpgradeCases(s *suite) {
 
 	grown := n.applyOperation(n.replaceGroup(scheduled, 1), 0, types.AdmitMember{PublicKey: n.Keys.NewEdKey()})
 	grown = n.applyOperation(grown, 4, newOpenAccounts(2))
-	n.require("extend", grown.State.Core.AccountAllowances, slices.Repeat(ids{types.DefaultAccountAllowance}, 5))
+	n.requireEqual("extend", grown.State.Core.AccountAllowances, slices.Repeat(ids{types.DefaultAccountAllowance}, 5))
 	n.acceptChain("extend/registry_grows_before_the_date", n.extendTo(grown, upgradeSlot+2), rules)
 	first := n.Extend(n.Origin, 1, body{})
 	n.acceptChain("extend/during_a_set_change", n.extendThrough(n.applyOperation(n.replaceGroup(first, 1), 0, newUpgrade(2, 2)), 15, 16, 17, 18), rules)
@@ -103,7 +103,7 @@ func addBoundaryCases(s *suite) {
 	n.addFailing("boundary/signature_verified_in_version_1", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-POST-2 STF-TRANSFER-7")
 
 	tip := n.extendWithSigners(n.Extend(scheduled, 10, body{}), 7, 0, 1, 2, 3)
-	n.require("boundary/missed", tip.State.Core.Missed, []uint8{0, 0, 0, 0, 2, 2})
+	n.requireEqual("boundary/missed", tip.State.Core.Missed, []uint8{0, 0, 0, 0, 2, 2})
 	n.acceptChain("boundary/missed_counts_from_the_first_block", n.extendWithSigners(tip, 12, 0, 1, 2, 3), "STF-CERT-7")
 	n.addProposers("boundary/proposers", tip)
 
@@ -142,16 +142,16 @@ func addUpgradeScriptCases(s *suite) {
 	})
 	n.addScript("gossip/policy_in_version_1", 2, "FC-POLICY-1", func(s script) {
 		weakening := n.BuildOperation(n.Origin.State, 0, types.RotateAccountKey{Account: 4})
-		s.publish("operation", weakening, "ignore:weak_key")
-		s.publish("operation", forgeRevocation(n.Origin.State), "ignore:bad_approval_signature")
+		s.publishMessage("operation", weakening, "ignore:weak_key")
+		s.publishMessage("operation", forgeRevocation(n.Origin.State), "ignore:bad_approval_signature")
 		s.importChain(n.Extend(n.Origin, 1, withOperations(weakening, forgeRevocation(n.Origin.State))))
 	})
 	n.addScript("gossip/operation_for_the_next_slot", upgradeSlot-2, "GOSSIP-OPERATION-3", func(s script) {
 		operation := n.BuildOperation(scheduled.State, 0, types.SetBlockLimit{BlockLimit: 9})
 		s.importChain(scheduled)
-		s.publish("operation", operation, "ignore:wrong_version")
+		s.publishMessage("operation", operation, "ignore:wrong_version")
 		s.setSlot(upgradeSlot - 1)
-		s.publish("operation", operation, "accept")
+		s.publishMessage("operation", operation, "accept")
 	})
 
 	crowded := s.newEditedNetwork(func(g *types.Genesis) {
@@ -159,9 +159,9 @@ func addUpgradeScriptCases(s *suite) {
 	})
 	crowded.addScript("gossip/account_policy_in_version_1", 1, "FC-POLICY-1", func(s script) {
 		excessive := s.BuildOperation(s.Origin.State, 1, newOpenAccounts(3))
-		s.publish("operation", excessive, "ignore:allowance_exceeded")
-		s.publish("operation", s.BuildOperation(s.Origin.State, 1, newOpenAccounts(2)), "accept")
-		s.publish("operation", s.BuildOperation(s.Origin.State, 2, newOpenAccounts(3)), "accept")
+		s.publishMessage("operation", excessive, "ignore:allowance_exceeded")
+		s.publishMessage("operation", s.BuildOperation(s.Origin.State, 1, newOpenAccounts(2)), "accept")
+		s.publishMessage("operation", s.BuildOperation(s.Origin.State, 2, newOpenAccounts(3)), "accept")
 		s.importChain(s.Extend(s.Origin, 1, withOperations(excessive)))
 	})
 }

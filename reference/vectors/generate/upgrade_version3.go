@@ -19,7 +19,7 @@ func addVersion3UpgradeCases(s *suite) {
 	n.addPassing("first_block", vectors.Transition{Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(first), IncludeState: true}, rules)
 	n.acceptChain("first_block_after_a_stall", n.extendThrough(lastOld, 200, 201), rules)
 	second := n.extendThrough(first, upgradeSlot+1)
-	n.require("checkpoint_of_version_2", second.State.Core.Justified.Root, lastOld.Block.Root())
+	n.requireEqual("checkpoint_of_version_2", second.State.Core.Justified.Root, lastOld.Block.Root())
 	n.acceptChain("checkpoint_of_version_2", second, rules+" STF-CERT-7")
 	n.acceptChain("older_certificate_of_version_2", n.Extend(n.Extend(lastOld, upgradeSlot, body{}), 20, withCertificate(n.CertifyAll(lastOld))), rules)
 	n.acceptChain("set_change_across_the_upgrade", n.extendTo(n.replaceGroup(n.extendThrough(scheduled, 13), 1), 19), rules+" STF-CERT-8")
@@ -49,15 +49,15 @@ func addVersion3UpgradeCases(s *suite) {
 	n.addScript("gossip/operation_for_the_first_block", upgradeSlot-2, "GOSSIP-OPERATION-1 GOSSIP-OPERATION-3", func(s script) {
 		operation := n.BuildOperation(scheduled.State, 0, types.SuspendMember{Member: 4, Suspension: 1})
 		s.importChain(scheduled)
-		s.publish("operation", operation, "ignore:malformed_operation")
+		s.publishMessage("operation", operation, "ignore:malformed_operation")
 		s.setSlot(upgradeSlot - 1)
-		s.publish("operation", operation, "accept")
+		s.publishMessage("operation", operation, "accept")
 	})
 	n.addScript("gossip/two_certificates", upgradeSlot, "GOSSIP-BLOCK-5", func(s script) {
 		s.importChain(beforeLast)
 		twice := n.buildBlock(beforeLast, upgradeSlot-1, body{Certificates: []types.Certificate{n.CertifyAll(beforeLast), n.CertifyAll(scheduled)}})
-		s.publish("block", twice, "reject:too_many_certificates")
-		s.publish("manifest", n.buildManifest(twice, 1), "reject:too_many_certificates")
+		s.publishMessage("block", twice, "reject:too_many_certificates")
+		s.publishMessage("manifest", n.buildManifest(twice, 1), "reject:too_many_certificates")
 		s.importBlock(twice, rule.TooManyCertificates)
 	})
 	n.addScript("fork_choice/failed_first_block", upgradeSlot, "FC-IMPORT-5 STF-EXTEND-2", func(s script) {
@@ -100,7 +100,7 @@ func addPostponedUpgradeCases(s *suite) {
 		s.importChain(later)
 		s.addBlockProof(later)
 		s.importBlock(upgraded.Block, rule.FinalizedSlot)
-		s.publish("block", upgraded.Block, "ignore:old_slot")
+		s.publishMessage("block", upgraded.Block, "ignore:old_slot")
 		s.importBlock(n.extendPlain(upgraded, 18).Block, rule.UnknownParent)
 	})
 	n.addScript("postponed/version_3_finalized", 20, rules, func(s script) {
@@ -127,7 +127,7 @@ func addUpgradeBundleCases(s *suite) {
 	lastOld := n.extendThrough(n.applyOperation(n.Origin, 0, newUpgrade(3, 2)), 15)
 	tip := n.extendSlots(n.applyOperation(lastOld, 0, types.SetSegmentInterval{SegmentIntervalMs: 250}), 2, 17)
 	bundle := n.acceptBlockBundle("bundle/first_anchor_has_the_extended_shape", tip, lastOld)
-	n.require("bundle/first_anchor", bundle.Anchor.Manifest.Core.Shape, types.ExtendedShape)
+	n.requireEqual("bundle/first_anchor", bundle.Anchor.Manifest.Core.Shape, types.ExtendedShape)
 	n.acceptBlockBundle("bundle/second_anchor", n.extendThrough(tip, 24), tip)
 }
 
@@ -145,17 +145,19 @@ func addUnsupportedVersionCases(s *suite) {
 	n.addFailing("version_4/unsupported", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-HEADER-2 STF-VERSION-2")
 
 	n.addScript("version_4/fork_choice", 31, "FC-UPGRADE-1 FC-BUILD-1", func(s script) {
-		expectRequired := func(expected bool) { s.expect("is_upgrade_required", s.run.Store.IsUpgradeRequired(), expected) }
+		expectRequired := func(expected bool) {
+			s.expectProperty("is_upgrade_required", s.run.Store.IsUpgradeRequired(), expected)
+		}
 		s.importChain(next)
 		s.expectProposal(31, next, 0)
-		s.expect("proposal", s.run.Propose(32), "none")
+		s.expectProperty("proposal", s.run.Propose(32), "none")
 		s.run.SetClock(n.Config.SlotStartMs(32) - 1)
 		expectRequired(false)
 		s.setSlot(32)
 		expectRequired(true)
 		unsupported := n.Extend(next, 32, body{})
-		s.publish("block", unsupported.Block, "ignore:unsupported_version")
-		s.publish("manifest", n.buildManifest(unsupported.Block, 1), "ignore:unsupported_version")
+		s.publishMessage("block", unsupported.Block, "ignore:unsupported_version")
+		s.publishMessage("manifest", n.buildManifest(unsupported.Block, 1), "ignore:unsupported_version")
 		s.importBlock(unsupported.Block, rule.UnsupportedVersion)
 		s.addRecord(n.BuildBlockRecord(unsupported, builder.GetGroupIDs(next.State.Core.Sets)), "ok")
 		s.expectDiverged(false)

@@ -17,7 +17,7 @@ func addParentCertificateCases(s *suite) {
 		for _, age := range (ids{32, 33, 61, 63, 64, 65, 1000}) {
 			name := fmt.Sprintf("parent_certificate/slot_%d_at_age_%d", parentSlot, age)
 			tip := n.extendThrough(parent, parentSlot+age)
-			n.require(name, tip.State.Core.Justified.Root, n.getAncestor(parent, n.Config.Boundary(parentSlot)).Block.Root())
+			n.requireEqual(name, tip.State.Core.Justified.Root, n.getAncestor(parent, n.Config.Boundary(parentSlot)).Block.Root())
 			n.acceptChain(name, n.extendThrough(tip, parentSlot+age+1), "STF-CERT-1 STF-CERT-2 STF-CERT-7")
 		}
 	}
@@ -70,7 +70,7 @@ func (n network) addProposers(name string, tip snapshot) {
 func addScheduleCases(s *suite) {
 	n := s.newNetwork()
 	accept := func(name string, tip snapshot, missed ...uint8) snapshot {
-		n.require(name, tip.State.Core.Missed, missed)
+		n.requireEqual(name, tip.State.Core.Missed, missed)
 		n.acceptChain("missed/"+name, tip, "STF-CERT-7 SET-3")
 		n.addProposers("proposers/"+name, tip)
 		return tip
@@ -94,7 +94,7 @@ func addScheduleCases(s *suite) {
 	for _, age := range (ids{types.MaxCertificateAge, types.MaxCertificateAge + 1}) {
 		name := fmt.Sprintf("schedule/%d_slots_after_the_justified_slot", age)
 		tip := n.Extend(n.extendWithSigners(n.Extend(absent, slot-age, body{}), 1, 0, 1, 2, 3), slot, body{})
-		n.require(name, tip.Block.Header.Proposer == 5, age > types.MaxCertificateAge)
+		n.requireEqual(name, tip.Block.Header.Proposer == 5, age > types.MaxCertificateAge)
 		n.acceptChain(name, tip, "SET-3")
 	}
 
@@ -115,7 +115,7 @@ func addWeakKeyCases(s *suite) {
 		input := vectors.Transition{Genesis: n.encodedGenesis}
 		for _, payload := range listPayloads(key) {
 			built, err := n.TryExtend(n.Origin, 1, n.withSequence(n.Origin, 1, payload))
-			n.require("weak_key", err != nil, true)
+			n.requireEqual("weak_key", err != nil, true)
 			input.Blocks = append(input.Blocks, vectors.Encode(built.Block))
 		}
 		n.addFailing(fmt.Sprintf("weak_key/%d", index), input, "GOV-8")

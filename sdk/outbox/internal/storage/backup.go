@@ -20,7 +20,7 @@ var ErrNotPrefix = errors.New("the outbox does not continue the backup")
 // while the outbox is in use, and does not delay it. The copy has every payment that was enqueued before the call.
 func Backup(path string, output io.Writer) error {
 	return visitBackupSource(path, func(log *logFile, header fileHeader) error {
-		if _, err := output.Write(header.encode()); err != nil {
+		if _, err := output.Write(header.encodeHeader()); err != nil {
 			return err
 		}
 		return log.copyFrames(headerBytes, output)

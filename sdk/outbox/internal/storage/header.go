@@ -35,7 +35,7 @@ func newFileHeader(genesisRoot types.Root) fileHeader {
 	return header
 }
 
-func (h fileHeader) encode() []byte {
+func (h fileHeader) encodeHeader() []byte {
 	encoded := make([]byte, headerBytes-crc32.Size, headerBytes)
 	_, _ = binary.Encode(encoded, binary.LittleEndian, h) // It has a fixed size, which fits.
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
@@ -77,7 +77,7 @@ func (l *logFile) publishSync(length, replayOffset int64) error {
 }
 
 func (l *logFile) writeHeader(header fileHeader) error {
-	_, err := l.file.WriteAt(header.encode(), 0)
+	_, err := l.file.WriteAt(header.encodeHeader(), 0)
 	return err
 }
 
@@ -105,4 +105,4 @@ func HasFormat(path string) bool {
 }
 
 // EncodeEmptyFile returns the content of a new file.
-func EncodeEmptyFile(genesisRoot types.Root) []byte { return newFileHeader(genesisRoot).encode() }
+func EncodeEmptyFile(genesisRoot types.Root) []byte { return newFileHeader(genesisRoot).encodeHeader() }

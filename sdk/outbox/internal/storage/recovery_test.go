@@ -53,7 +53,7 @@ func TestHeaderThatNamesIncompleteSnapshotIsRepaired(t *testing.T) {
 			content, err := os.ReadFile(original.log.file.Name())
 			requireNoError(t, err)
 			header.SyncedLength, header.ReplayOffset = test.syncedLength, original.replayOffset
-			path := writeTestFile(t, append(header.encode(), content[headerBytes:test.size]...))
+			path := writeTestFile(t, append(header.encodeHeader(), content[headerBytes:test.size]...))
 			var backup bytes.Buffer
 			requireNoError(t, Backup(path, &backup))
 			for _, path := range []string{path, path, writeTestFile(t, backup.Bytes())} {

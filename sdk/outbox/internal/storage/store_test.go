@@ -45,7 +45,7 @@ func (*testQueue) ApplyRecord(*Record)                     {}
 func (q *testQueue) CountPayments() int                    { return len(q.payments) }
 func (q *testQueue) ListPayments() iter.Seq[QueuedPayment] { return slices.Values(q.payments) }
 
-func (s *Store) begin() error { return errors.Join(s.Lock(), s.Begin()) }
+func (s *Store) beginTransaction() error { return errors.Join(s.Lock(), s.Begin()) }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -68,7 +68,7 @@ func newNumberedUETR(number uint64) (uetr sdk.UETR) {
 
 // putBlock finalizes count transfers of account 0, whose UETRs and amounts are their nonces.
 func putBlock(t testing.TB, s *Store, count int) {
-	requireNoError(t, s.begin())
+	requireNoError(t, s.beginTransaction())
 	writer, block := s.NewRecordWriter(count), &sdk.BlockID{}
 	for range count {
 		nonce := s.FindAccount(0).FinalizedNonce
@@ -88,7 +88,7 @@ func TestIndexFindsEveryRecordOfTwoProcesses(t *testing.T) {
 	}
 	requireNoError(t, stores[0].log.publishSync(stores[0].log.length, max(stores[0].replayOffset, stores[1].replayOffset)))
 	for _, s := range append(stores, openTestStore(t, path)) {
-		requireNoError(t, s.begin())
+		requireNoError(t, s.beginTransaction())
 		if len(s.index.recent) > 10_000 {
 			t.Fatalf("%d entries are in memory, expected most to be on disk", len(s.index.recent))
 		}
@@ -131,7 +131,7 @@ func TestStampsAndCancellationsSurviveAReplayAndASnapshot(t *testing.T) {
 		requireNoError(t, errors.Join(write(), original.log.flush()))
 		requireNoError(t, original.PublishSync(original.GetSyncPoint()))
 		reopened := openTestStore(t, original.GetFile().Name())
-		requireNoError(t, errors.Join(reopened.begin(), reopened.Commit(), original.begin(), original.Commit()))
+		requireNoError(t, errors.Join(reopened.beginTransaction(), reopened.Commit(), original.beginTransaction(), original.Commit()))
 		if !slices.Equal(slices.Collect(reopened.queue.ListPayments()), slices.Collect(original.queue.ListPayments())) {
 			t.Fatalf("the queue from replay_offset=%d differs from the original", reopened.replayOffset)
 		}
@@ -160,7 +160,7 @@ func FuzzFile(f *testing.F) {
 			return
 		}
 		defer s.log.file.Close()
-		if s.begin() != nil {
+		if s.beginTransaction() != nil {
 			return
 		}
 		for number := range uint64(recordCount) {
@@ -183,7 +183,7 @@ func BenchmarkStore(b *testing.B) {
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			opened := openTestStore(b, path)
-			requireNoError(b, errors.Join(opened.begin(), opened.log.file.Close()))
+			requireNoError(b, errors.Join(opened.beginTransaction(), opened.log.file.Close()))
 		}
 		b.ReportMetric(float64(s.log.length)/(blockCount*blockSize), "B/record")
 	})
