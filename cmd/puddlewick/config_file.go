@@ -45,7 +45,7 @@ func applyConfigFile(flags *pflag.FlagSet, content []byte, directoryPath string)
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	err := decoder.Decode(&document)
 	if errors.Is(err, io.EOF) {
-		return errors.New("the file is empty, expected flags and their values")
+		return errors.New("the file is empty, expected one YAML document of flags and their values")
 	}
 	if err != nil || !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return fmt.Errorf("expected one YAML document of flags and their values: %w", cmp.Or(err, errors.New("text follows it")))

@@ -9,19 +9,12 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/google/renameio/v2"
-
 	"puddlewick.example/puddlewick/protocol/keys"
 )
 
 // WriteFile atomically creates or replaces path. An existing file keeps its mode.
 func WriteFile(path string, content []byte, mode fs.FileMode) error {
-	// By default renameio writes the content in $TMPDIR first, and it never fsyncs the rename.
-	directory := filepath.Dir(path)
-	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	return keys.SyncDirectory(directory)
+	return keys.ReplaceFile(path, content, mode, func(*os.File) error { return nil })
 }
 
 // UpdateFile is WriteFile for an operator's file that a service reads. It writes the target of a
@@ -34,24 +27,12 @@ func UpdateFile(path string, content []byte, mode fs.FileMode) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	directory := filepath.Dir(path)
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = pending.Cleanup() }() // It can fail only after an error that is returned.
-	if os.Geteuid() == 0 {
-		if err := copyOwner(ownerPath, pending.File); err != nil {
-			return err
+	return keys.ReplaceFile(path, content, mode, func(file *os.File) error {
+		if os.Geteuid() != 0 {
+			return nil
 		}
-	}
-	if _, err := pending.Write(content); err != nil {
-		return err
-	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return keys.SyncDirectory(directory)
+		return copyOwner(ownerPath, file)
+	})
 }
 
 // InheritOwner calls create, which may add directory, its ancestors and its entries. Run as root, it then

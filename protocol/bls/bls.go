@@ -158,9 +158,6 @@ type Point [192]byte
 // String returns the point as 0x hex.
 func (p Point) String() string { return ssz.FormatHex(p[:]) }
 
-// GetInfinityPoint returns the uncompressed encoding of the identity of G2.
-func GetInfinityPoint() Point { return Point{0x40} }
-
 // Compress returns the compressed form of p. It checks the encoding and the curve equation, but not the subgroup.
 func (p Point) Compress() (Signature, error) {
 	point := new(blst.P2Affine).Deserialize(p[:])

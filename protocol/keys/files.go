@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // maxFileBytes bounds every key, keystore and password file. A keystore is about 800 bytes.
@@ -41,6 +43,27 @@ func createSecretFile(path string, content []byte, durability Durability) error 
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
+}
+
+// ReplaceFile atomically and durably creates or replaces path, whose existing mode it keeps. setOwner gets the new file while it is empty.
+func ReplaceFile(path string, content []byte, mode os.FileMode, setOwner func(*os.File) error) error {
+	// By default renameio writes the content in $TMPDIR first, and it never fsyncs the rename.
+	directory := filepath.Dir(path)
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer pending.Cleanup() //nolint:errcheck // At worst a temporary file remains.
+	if err := setOwner(pending.File); err != nil {
+		return err
+	}
+	if _, err := pending.Write(content); err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
 }
 
 // SyncDirectory fsyncs a directory, which makes the creation or renaming of its entries durable.

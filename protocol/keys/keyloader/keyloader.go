@@ -11,8 +11,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"puddlewick.example/puddlewick/protocol/keys"
 )
 
@@ -61,30 +59,10 @@ func EncryptFile(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encrypt %s: %w", path, err)
 	}
-	if err := replaceFile(path, content); err != nil {
+	if err := keys.ReplaceFile(path, content, 0o600, func(file *os.File) error { return keys.CopyOwner(path, file) }); err != nil {
 		return nil, fmt.Errorf("replace %s: %w", path, err)
 	}
 	return key, nil
-}
-
-// replaceFile is atomic and durable, and keeps the owner and the mode.
-func replaceFile(path string, content []byte) error {
-	directory := filepath.Dir(path)
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer pending.Cleanup() //nolint:errcheck // At worst a temporary file remains.
-	if err := keys.CopyOwner(path, pending.File); err != nil {
-		return err
-	}
-	if _, err := pending.Write(content); err != nil {
-		return err
-	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return keys.SyncDirectory(directory)
 }
 
 func decryptKey(content []byte) (crypto.Signer, error) {
