@@ -15,8 +15,8 @@ func TestSimultaneousPaymentsFromTwoAccountsSettleOnceInVersion2(t *testing.T) {
 	t.Parallel()
 	var settledCount int
 	runOnVersion2(t, func(f *fixture) {
-		f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
-		f.acknowledge(f.open(f.newPath(), 0), repeatedPayments)
+		f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), outgoingPayments)
+		f.sendUntilAcknowledged(f.openOutbox(f.newPath(), 0), repeatedPayments)
 		f.advanceSlots(4)
 		for _, item := range f.listTransfers() {
 			if item.Status == sdk.StatusSettled {
