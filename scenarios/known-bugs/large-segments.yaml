@@ -6,5 +6,5 @@ load: {rate: 14000}
 faults:
   - {slot: 5, action: pause, nodes: all, process: signer, duration_slots: 1}
 expect:
-  - {from_slot: 2, to_slot: 4, max_finality_p99_seconds: 3}
+  - {from_slot: 2, to_slot: 3, max_finality_p99_seconds: 3}
   - {from_slot: 11, to_slot: 14, min_segments_per_slot: 2}

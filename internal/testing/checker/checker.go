@@ -47,8 +47,8 @@ type audit struct {
 	// replacedRows has the indices of the transfers of each row that has several, and forkedSenders their senders.
 	replacedRows  map[uint64][]int
 	forkedSenders map[uint64]bool
-	// repeatedSubmissions equal an earlier submission: an outbox has returned to a transfer that it had replaced.
-	repeatedSubmissions []recording.Submission
+	// repeatedSubmissionCount submissions equal an earlier one: an outbox has returned to a transfer that it had replaced.
+	repeatedSubmissionCount int
 
 	expectedFeeds []recording.Feed
 	stalls        []interval

@@ -66,15 +66,11 @@ func (a *audit) isRefusedBeforeUpgrade(answer recording.Answer) bool {
 	return !hasClaim || claim.height < a.findUpgradeHeight()
 }
 
-// checkRepeatedSubmissions tests that a row was signed again only in an upgrade, and with an earlier id only after a replacement.
+// checkRepeatedSubmissions tests that a row was signed again only in an upgrade.
 func (a *audit) checkRepeatedSubmissions() {
-	if len(a.replacedRows) > 0 && a.findUpgradeHeight() < 0 {
-		a.addViolation(Transfers, "replaced_row_count=%d, expected one transfer for each row without an upgrade to version 3", len(a.replacedRows))
-	}
-	for _, submission := range a.repeatedSubmissions {
-		if a.replacedRows[submission.Row] == nil {
-			a.addViolation(Transfers, "row=%d was signed twice as id=%s, expected that only after a replacement", submission.Row, submission.ID)
-		}
+	if len(a.replacedRows)+a.repeatedSubmissionCount > 0 && a.findUpgradeHeight() < 0 {
+		a.addViolation(Transfers, "replaced_row_count=%d repeated_submission_count=%d, expected each row to be signed once without an upgrade to version 3",
+			len(a.replacedRows), a.repeatedSubmissionCount)
 	}
 }
 

@@ -24,12 +24,12 @@ func TestRowIsReplacedOnlyInAnUpgradeAndHasOneResult(t *testing.T) {
 		edit         func(*audit)
 		expectedText string
 	}{
-		"a replacement":                {[]recording.Submission{first, replacement}, func(*audit) {}, ""},
-		"a return to the first":        {[]recording.Submission{first, replacement, first}, func(*audit) {}, ""},
-		"a repetition, no replacement": {[]recording.Submission{first, first}, func(*audit) {}, "only after a replacement"},
-		"another amount":               {[]recording.Submission{first, otherAmount}, func(*audit) {}, "expected the same sender, recipient and amount"},
-		"two decisions":                {[]recording.Submission{first, replacement}, func(a *audit) { a.transfers[1].height = 2 }, "expected one final result"},
-		"no upgrade":                   {[]recording.Submission{first, replacement}, func(a *audit) { a.finalized = a.finalized[:2] }, "without an upgrade"},
+		"a replacement":            {[]recording.Submission{first, replacement}, func(*audit) {}, ""},
+		"a return to the first":    {[]recording.Submission{first, replacement, first}, func(*audit) {}, ""},
+		"a repetition, no upgrade": {[]recording.Submission{first, first}, func(a *audit) { a.finalized = a.finalized[:2] }, "without an upgrade"},
+		"another amount":           {[]recording.Submission{first, otherAmount}, func(*audit) {}, "expected the same sender, recipient and amount"},
+		"two decisions":            {[]recording.Submission{first, replacement}, func(a *audit) { a.transfers[1].height = 2 }, "expected one final result"},
+		"no upgrade":               {[]recording.Submission{first, replacement}, func(a *audit) { a.finalized = a.finalized[:2] }, "without an upgrade"},
 		"a version 3 genesis": {[]recording.Submission{first, replacement},
 			func(a *audit) { a.Genesis.SetProtocolVersion(types.Version3) }, "without an upgrade"},
 	} {

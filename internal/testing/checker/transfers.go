@@ -35,7 +35,7 @@ func (a *audit) readSubmissions() {
 		}
 		if index, ok := a.transferIndex[submission.ID]; ok {
 			if submission.Row != 0 && a.transfers[index].Submission == submission {
-				a.repeatedSubmissions = append(a.repeatedSubmissions, submission)
+				a.repeatedSubmissionCount++
 				continue
 			}
 			a.addViolation(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)

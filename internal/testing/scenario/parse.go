@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -55,11 +57,15 @@ type parser struct {
 // Parse is ReadFile for the content of a file.
 func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	if err := decoder.Decode(&document); err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
 	}
 	if len(document.Content) == 0 {
 		return nil, errors.New("line 1: the file is empty, expected at least the key slots")
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return nil, errors.New("the file has a second YAML document, expected one")
 	}
 	root := document.Content[0]
 	p := parser{Scenario: &Scenario{Text: text, Network: devnet.NewOptions(), IsResubmissionEnabled: true}}

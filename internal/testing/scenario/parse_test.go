@@ -34,6 +34,7 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		"trace: a.csv":                          "line 1: slots=0",
 		"slots: 1.5":                            `line 1: slots="1.5", expected a whole number`,
 		"slots: 5\nslots: 6":                    `line 2: the scenario has the key "slots" twice`,
+		"slots: 5\n---\nfaults: []":             "the file has a second YAML document",
 		"slots: 5\nfault: []":                   `line 2: the scenario has the unknown key "fault"`,
 		"slots: 5\nnetwork:\n  nodes: many":     `line 3: nodes="many"`,
 		"slots: 5\nnetwork: {nodes: 0}":         "line 2: network: nodes=0",
