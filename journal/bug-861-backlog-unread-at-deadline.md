@@ -10,4 +10,4 @@
 
 **Still open.** With that fix, a smaller copy (7 nodes, 200 ms slots, 4,700 stalled slots, 1,500/s, five contended cores) resumed in 3.7 slots, but had read only 1.04 of 1.56 million results at the deadline, 58 s later. Finality lagged by over 100 slots meanwhile. That is about 16,000 results a second; the scenario needs 130,000.
 
-**Test.** The scenario itself, which takes an hour. It has no expected failure.
+**Test.** `make test-known-bugs BUG=861` runs the scenario, which takes an hour, and expects transfers without a result.

@@ -8,4 +8,4 @@
 
 **Fix.** None was built; see [overload.md](overload.md#40000s-on-four-cores).
 
-**Test.** That benchmark, in some runs. It has no expected failure.
+**Test.** `make test-known-bugs BUG=981`: three nodes at 14,000/s, whose signers pause for one slot. In one run on 8 cores, the four slots before the pause had 16 segments each, and all ten after it had one.
