@@ -41,6 +41,10 @@ test: build
 	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
+# Runs the unit tests, in about two minutes on eight cores: no network of processes, simulation, model check or vector generation.
+test-quick:
+	go test -skip Simulation $$(go list ./... | grep -Ev '/(tests|spec|internal/testing|vectors/generate)(/|$$)')
+
 # Runs the concurrent packages under the race detector. With several threads, the many simulated banks of the load's
 # tests crash the detector itself in about one run of five (https://go.dev/issue/78156).
 test-race:
