@@ -1,11 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -43,10 +43,14 @@ func newAccountListCommand() *cobra.Command {
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), accounts)
 		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ACCOUNT\tPUBLIC KEY")
+		// A tabwriter would hold every row, and make a system call for each cell.
+		table, indexWidth := bufio.NewWriter(command.OutOrStdout()), len("ACCOUNT")
+		if len(accounts) > 0 {
+			indexWidth = max(indexWidth, len(fmt.Sprint(accounts[len(accounts)-1].Index)))
+		}
+		fmt.Fprintf(table, "%-*s  PUBLIC KEY\n", indexWidth, "ACCOUNT")
 		for _, account := range accounts {
-			fmt.Fprintf(table, "%d\t%s\n", account.Index, account.PublicKey)
+			fmt.Fprintf(table, "%-*d  %s\n", indexWidth, account.Index, account.PublicKey)
 		}
 		fmt.Fprint(table, c.describeFreshness())
 		return table.Flush()

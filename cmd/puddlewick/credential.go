@@ -124,7 +124,7 @@ func newRenewCommand() *cobra.Command {
 		Use:   "renew PATH...",
 		Short: "Renew all of a member's credentials and tokens",
 		Long: `Renew each file among PATH, and each *.credential and *.token file under a directory. It needs no
-node or signer key. A token gets a new secret. The previous credentials and tokens stay valid until
+node, signer or gateway key. A token gets a new secret. The previous credentials and tokens stay valid until
 they expire, so the new files can be copied to their hosts one at a time.
 With the member's next key, --member INDEX and --prepare-rotation, it prepares a key rotation.
 ` + registrySourceHelp,

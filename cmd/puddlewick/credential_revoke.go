@@ -24,14 +24,14 @@ func newRevokeCredentialCommand(name string) *cobra.Command {
 		Short: "Revoke one of a member's credentials or API tokens",
 		Long: `Revoke the credential or token in FILE, or the one with SERIAL. The chain accepts any serial, so
 this command first checks that the member issued it: by the file's signature, or the serial's checksum.
-Revoking a node's or signer's credential revokes its key, and so every credential for that key.
+Revoking a node's, signer's or gateway's credential revokes its key, and so every credential for that key.
 Revoking a token also revokes its successor by the member's next key, which has the same serial.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var flags serialFlags
 	command.Flags().BoolVar(&flags.shouldSkipChecksum, "skip-checksum", false,
 		"accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
-	command.Flags().BoolVar(&flags.shouldRevokeKey, "revoke-key", false, "accept the serial of a node or signer key, which must then be replaced")
+	command.Flags().BoolVar(&flags.shouldRevokeKey, "revoke-key", false, "accept the serial of a node, signer or gateway key, which must then be replaced")
 	command.Flags().BoolVar(&flags.shouldRevokeSuccessor, "revoke-successor", false,
 		"accept a token's serial although the member's key is not that of the genesis")
 	command.Flags().BoolVar(&flags.isToken, "token", false, "confirm that the serial is a token's, on a network that began before protocol version 3")
@@ -68,7 +68,8 @@ func (f serialFlags) selectSerial(input draftInput) (uint64, error) {
 	}
 	if credentialrules.IsKeySerial(serial, input.member, genesisRoot) {
 		if !f.shouldRevokeKey {
-			return 0, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; "+
+			return 0, fmt.Errorf("serial=%d belongs to every credential of one node, signer or gateway key, the renewed ones too, "+
+				"so revoking it disconnects that process; "+
 				"add --revoke-key if the key is compromised or retired", serial)
 		}
 		return serial, nil

@@ -29,7 +29,7 @@ func addLifetimeFlag(command *cobra.Command, defaultValue time.Duration) lifetim
 
 func addCredentialLifetimeFlag(command *cobra.Command) lifetimeFlag {
 	flag := addLifetimeFlag(command, defaultCredentialLifetime)
-	command.Flags().Lookup("valid-for").Usage += "; unless it is set, a node's or signer's credential expires up to 90 days earlier, at random"
+	command.Flags().Lookup("valid-for").Usage += "; unless it is set, a key's credential expires up to 90 days earlier, at random"
 	return flag
 }
 
