@@ -17,6 +17,21 @@ The two changes were not timed apart. Of what is left, SHA-256 is 30%, the heade
 
 With 18 kills of nodes in 18 slots, on 12 nodes with 40 ms links, the p99 was 0.78 s. The slowest transfers, at 1.7 s, waited for the one view change. A restarted node therefore still reports itself ready before its links are open.
 
+## A join hashed the state after each segment
+
+Three nodes with the standard load and 6 s slots; a fourth joins with an empty disk. The figure is its CPU time from process start to ready, on an overloaded machine. In a profile 24 slots into an epoch, SHA-256 was 23%, BLS 23% and the Go runtime 21%. Executing anchored segments took 23%, nearly all of it to copy and hash the same upper tree levels and busy accounts again for each 125 transfers. Verifying the chunks took 5% and the genesis 4%.
+
+`ImportFinalRun` now executes up to 64 anchored blocks on one draft, checks the last state root, and adds them in one edit. A run that fails, changes the sets or has an operation is imported block by block, which also finds the block at fault. The same change raised a batch of header signatures from 8 to 32; the two were not measured apart.
+
+| Five alternating runs, 18 to 23 slots into an epoch | CPU, s |
+|---|---|
+| Before | 1.36, 1.48, 1.44, 1.42, 1.62 |
+| After | 1.12, 1.06, 1.09, 1.16, 1.22 |
+
+That is 23% less. One slot into an epoch, a join takes about 0.5 s. Wall times there say nothing, and 50 joins on 120 nodes were not repeated.
+
+What remains is SHA-256 (28%, of which the chunks are 8%, loading them 4% and the genesis 4%) and the headers' signatures (26%). Not tried: taking unchanged chunks from the genesis state would save about 2%. Checking the subgroup only for the sum of the signatures is unsound, since G2's cofactor has the factor 13.
+
 ## A restart with 10 million accounts
 
 One goroutine read and appended all accounts, and the tree was then hashed level by level, from memory. Now each core builds and hashes whole chunks within its cache, and the subtrees are joined. The genesis is built in the same way.
@@ -81,3 +96,5 @@ A build that waited a third of a slot for the pool gave up and had no transfers.
 Ten nodes at 2,000 transfers/s with 1 s slots, a block limit of 50,000 and a partition of 125 slots, one run on an overloaded machine. The memory ratio was **1.41 in the stall and 1.70 with the heal,** against 1.25. The live heap rose from 23 MiB to 43 and 50.
 
 Heap profiles show no growth with the stall's length. In the stall the accounts' tree took 12 to 14 MB instead of 3: the finalized state and the recent ones share little once blocks are large. At the heal, a node of the orphaned side read one block's worth of queues, 13 MB, and copied 7 MB to forward them. Neither was changed.
+
+A later run on eight cores had ten nodes, four joiners, two restarts and a partition of 150 slots. Finality resumed in 12.4 slots, joins took at most 4.8 s, no joiner returned to syncing, and the peak was 90 MiB. The ratio in the stall was **1.54**. Go's total stayed at 54 to 57 MiB, against 51 before, for the stall's first 60 slots. The peaks of 75 to 84 MiB came later, each with a few blocks of up to 50,000 transfers, probably because banks moved to the other side of the partition and sent their backlog again. The builder then has such a block three times: as candidates (9.7 MB), as its selection or previews (8.3 MB), and as the encoding with its hashes (8.4 MB). A receiver has it twice, as previews and as the block. Sharing the previews' memory with the block would lower only the receivers' peak, and the builder's decides the ratio. One copy needs the previews to be written into the future block's encoding, whose prefix is not known by then. That was not built.
