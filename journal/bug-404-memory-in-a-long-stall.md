@@ -31,6 +31,8 @@ The peak of the live heap rose from 21 to 37 MiB in the partition. By sampled he
 
 One map exceeded its documented size: in a backlog, forwarding kept an entry for each sender whose queue had emptied, at most one for each account. `TestBacklogKeepsNoEntryForASenderWithoutAQueue` failed before that fix. The scenarios with 120 nodes or 6,000 slots were not run.
 
+**Open** with blocks of 50,000 transfers: two shortened copies of the hour's stall had 1.54 and 1.57, because [a builder holds such a block three times](coot-load-and-joins.md#memory-in-a-stall-is-still-above-its-target).
+
 ## heron
 
 **Open** for a node that is short of CPU time.

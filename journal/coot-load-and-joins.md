@@ -97,4 +97,4 @@ Ten nodes at 2,000 transfers/s with 1 s slots, a block limit of 50,000 and a par
 
 Heap profiles show no growth with the stall's length. In the stall the accounts' tree took 12 to 14 MB instead of 3: the finalized state and the recent ones share little once blocks are large. At the heal, a node of the orphaned side read one block's worth of queues, 13 MB, and copied 7 MB to forward them. Neither was changed.
 
-A later run on eight cores had ten nodes, four joiners, two restarts and a partition of 150 slots. Finality resumed in 12.4 slots, joins took at most 4.8 s, no joiner returned to syncing, and the peak was 90 MiB. The ratio in the stall was **1.54**. Go's total stayed at 54 to 57 MiB, against 51 before, for the stall's first 60 slots. The peaks of 75 to 84 MiB came later, each with a few blocks of up to 50,000 transfers, probably because banks moved to the other side of the partition and sent their backlog again. The builder then has such a block three times: as candidates (9.7 MB), as its selection or previews (8.3 MB), and as the encoding with its hashes (8.4 MB). A receiver has it twice, as previews and as the block. Sharing the previews' memory with the block would lower only the receivers' peak, and the builder's decides the ratio. One copy needs the previews to be written into the future block's encoding, whose prefix is not known by then. That was not built.
+A later run on eight cores had ten nodes, four joiners, two restarts and a partition of 150 slots. Finality resumed in 12.4 slots, joins took at most 4.8 s, no joiner returned to syncing, and the peak was 90 MiB. The ratio in the stall was **1.54**. A second run, with `ImportFinalRun`, had 15.5 slots, 6.8 s, no return, 96 MiB and **1.57**; nearly all of the time to resume was the minority's import of the other branch. In the first, Go's total stayed at 54 to 57 MiB, against 51 before, for the stall's first 60 slots. The peaks of 75 to 84 MiB came later, each with a few blocks of up to 50,000 transfers, probably because banks moved to the other side of the partition and sent their backlog again. The builder then has such a block three times: as candidates (9.7 MB), as its selection or previews (8.3 MB), and as the encoding with its hashes (8.4 MB). A receiver has it twice, as previews and as the block. Sharing the previews' memory with the block would lower only the receivers' peak, and the builder's decides the ratio. One copy needs the previews to be written into the future block's encoding, whose prefix is not known by then. That was not built.
