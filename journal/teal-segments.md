@@ -101,7 +101,7 @@ The network had two stable states. A segment above 4,096 transfers was not pushe
 
 Each of these has a unit test. Their effect on a network's latency was not measured.
 
-- **Orphaned transfers** (SEGMENT-FORWARD-1.3) needed no change. A reorg that shortens a queue starts a new plan, and a queue that it creates again has no sent nonces.
+- **Orphaned transfers** (SEGMENT-FORWARD-1.3) needed no change. A reorg creates the queue of each affected sender again, without sent nonces.
 - **A dial in a silent partition** waited for the kernel's next SYN, and after its timeout of 5 s for the redial delay as well. A further TCP attempt now starts every `2 * I`, and the first that connects gets the one TLS handshake. A timeout of `2 * I` would be simpler, but could never connect over a longer round trip. An open forwarding connection is also closed when its data is unacknowledged for a slot, since retransmission backs off for as long as the partition has lasted. That socket option has no test of its own.
 - **A node that has just become ready** could build before it had links. Its build now waits for links to two thirds of the stake, until 750 ms after it became ready, and meanwhile the signer can ask another client. An empty answer would lose the slot of a signer that has only this node.
 
@@ -117,3 +117,17 @@ One profile of a node that joined six others, at 333 transfers/s with 6 s slots,
 | The collector's sweeping and marking | 190 |
 
 No change was made. The largest that remains possible is one state root for many anchored segments (SYNC-JUMP-2.5), an estimated 10 to 15%. teal stores each block's changed chunk roots, from which it serves the finalized state's manifest, so it would need another source for those.
+
+## Scaled copies of the hour's stall
+
+Only teal nodes, with blocks of up to 50,000 and a partition of 40%. One run each, on 8 cores of a busy host. The first used the build before the changes above, none of which concerns memory or the speed of a replay.
+
+| Nodes and joiners | Slot; transfers in each | Stalled slots | Memory ratio in the stall | Peak MiB | Finality resumed after | Joiners that returned to syncing |
+|---|---|---|---|---|---|---|
+| 15 and 6 | 1 s; 5,000 | 104 | 1.37 | 86 | 33 s | 0 |
+| 15 and 6 | 1 s; 2,000 | 104 | 1.20 | 74 | 9 s | 0 |
+| 10 and 2 | 0.4 s; 2,000 | 500 | 1.43 | 102 | 45 s | 0 |
+
+Only the second meets the limits of 1.25 and 16 slots. The hour allows 96 s for a backlog like the third's. In that run a node's memory did not grow with the stall: it stayed near 70 MiB, with short peaks of up to 100 whose cause was not profiled. Three minority nodes returned to syncing because their chain's lock was unavailable for 4 of those slots.
+
+Finality waits for the minority's replay. In the first run's profile, state roots took about as long as signatures, because a side branch's tree omits three levels and a changed account so costs eight leaves. Omitting two would halve that for 1 MB more, and was not built, since the memory ratio is the limit that is missed.
