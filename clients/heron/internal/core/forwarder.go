@@ -132,7 +132,7 @@ func (d *DeliveryCursor) TakeUnsent(c *Core, delivery Delivery) []types.SignedTr
 	return unsent
 }
 
-// GetRedialDelay returns the time from the failure of a forwarding connection to its next dial (SEGMENT-FORWARD-1, step 1).
+// GetRedialDelay returns the time between two dials of a forwarding connection (SEGMENT-FORWARD-1, step 1).
 func (c *Core) GetRedialDelay() time.Duration {
 	delay := timing.Redial.Get(c.Config)
 	if c.Chain.IsStreaming() {

@@ -59,8 +59,9 @@ func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
 		s.sendBuildResponse(request.Slot, nil)
 		return nil
 	}
+	getParentWait, getLinkWait := builder.newParentWait(request.Slot), s.core.Links.newLinkWait()
 	return &Job{
-		GetWait: builder.newParentWait(request.Slot),
+		GetWait: func() time.Duration { return max(getParentWait(), getLinkWait()) },
 		Run:     func() { s.sendBuildResponse(request.Slot, builder.buildInitialBlock(request.Slot, s.groupID)) },
 	}
 }

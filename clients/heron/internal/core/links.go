@@ -28,6 +28,8 @@ type LinkSet struct {
 	ownRelaySlot, foreignRelaySlot atomic.Int64
 	// isUnreachable is set while no foreign node has dialled a link.
 	isUnreachable atomic.Bool
+	// isStarting is the argument of SetStarting.
+	isStarting atomic.Bool
 
 	// mutex guards the fields below, and those of each link. No other lock is taken under it.
 	mutex sync.Mutex
@@ -62,6 +64,9 @@ type link struct {
 // Open adds a link, or changes the collector period of one that is open.
 func (s *LinkSet) Open(origin grid.Origin, collectorPeriod uint64) {
 	s.core.Votes.Access(func(pool *grid.Pool) { pool.OpenLink(origin, collectorPeriod) })
+	if s.isStarting.Load() {
+		defer s.core.Signals.Jobs.Notify()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.members[origin.Member] == nil {

@@ -21,6 +21,7 @@ type segmentJob struct {
 	parentState *state.State
 	wait        time.Duration
 	deadline    time.Duration
+	getLinkWait func() time.Duration
 	// buildAt is wait after the time since which a transfer has been includable, if hasIncludable.
 	buildAt       time.Duration
 	hasIncludable bool
@@ -30,7 +31,7 @@ type segmentJob struct {
 // newSegmentJob implements SEGMENT-BUILD-1. It answers a refused request at once, and returns nil.
 func (s *Signer) newSegmentJob(request *wire.SegmentRequest) *Job {
 	c := s.core
-	job := &segmentJob{signer: s, position: request.Position}
+	job := &segmentJob{signer: s, position: request.Position, getLinkWait: c.Links.newLinkWait()}
 	s.replaceSegmentJob(job)
 	if c.IsReady() && c.isCurrentSlot(request.Position.GetSlot()) {
 		job.parent, job.parentState = c.Chain.Proposals.FindSegmentParent(request.ParentRoot, request.Position, s.groupID)
@@ -64,6 +65,9 @@ func (j *segmentJob) getWait() time.Duration {
 	}
 	if !j.hasIncludable || j.buildAt > j.deadline || c.Chain.Proposals.FindCertificate(j.parent.Root) == nil {
 		return j.deadline - now
+	}
+	if wait := j.getLinkWait(); wait > 0 {
+		return min(j.deadline-now, wait)
 	}
 	if now >= j.buildAt && j.isOvertaken() {
 		return min(j.deadline-now, c.Chain.GetStreamDuration(timing.ImportingRefresh)/importingPollsPerRefresh)

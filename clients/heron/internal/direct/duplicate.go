@@ -42,7 +42,7 @@ func (d *DuplicateDetector) Probe(address string) {
 	}
 	d.dialedAt = time.Now()
 	go func() {
-		c, err := s.dial(context.Background(), s.Identity.PublicKey, address)
+		c, err := s.dial(context.Background(), s.Identity.PublicKey, address, handshakeTimeout)
 		if err == nil { // The address is an alias of this node's.
 			c.close()
 		}

@@ -11,7 +11,6 @@ import (
 	"math/big"
 	"net"
 	"strings"
-	"syscall"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -35,14 +34,12 @@ func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 	}, err
 }
 
-// dial connects to the node with key and exchanges Hello, unless ctx ends first.
-func (s *Server) dial(ctx context.Context, key types.EdKey, address string) (*connection, error) {
+// dial connects to the node with key and exchanges Hello, unless ctx ends first. attemptInterval is that of connectTCP.
+func (s *Server) dial(ctx context.Context, key types.EdKey, address string, attemptInterval time.Duration) (*connection, error) {
 	if s.Faults.IsBlocked(key) {
 		return nil, errors.New("the key is blocked")
 	}
-	// Control sees the resolved address, so a DNS name cannot bypass the check.
-	dialer := net.Dialer{Timeout: handshakeTimeout, Control: func(_, resolved string, _ syscall.RawConn) error { return s.Identity.CheckDialTarget(resolved) }}
-	dialed, err := dialer.DialContext(ctx, "tcp", address)
+	dialed, err := s.connectTCP(ctx, address, attemptInterval)
 	if err != nil {
 		return nil, err
 	}

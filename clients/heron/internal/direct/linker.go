@@ -35,6 +35,8 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !c.IsReady() {
+		t.readyAt = time.Time{}
+		c.Links.SetStarting(true)
 		for key := range t.links {
 			t.closeConnections(key, &wire.Goodbye{Reason: wire.ReasonNotReady}, isAnyConnection)
 		}
@@ -75,10 +77,14 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 		}
 	}
 	c.Links.SetSelected(isSelected)
+	t.readyAt = cmp.Or(t.readyAt, now)
+	if len(t.dialing) == 0 || now.Sub(t.readyAt) >= t.getDialTimeout() {
+		c.Links.SetStarting(false)
+	}
 	t.announceIfChanged(linkedKeys[c.Member], linkedMemberCount, clockSlot)
 }
 
-// listDialableEntries limits the unconfirmed own entries, all of which would otherwise be dialled on another member's word.
+// listDialableEntries limits the unconfirmed own entries, all of which would otherwise be dialled on another member's report.
 func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntry) {
 	now, unconfirmedOwnCount := time.Now(), 0
 	for _, saved := range t.server.Book.ListMember(member) {
@@ -181,11 +187,15 @@ func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
 	}()
 }
 
+func (t *LinkTable) getDialTimeout() time.Duration {
+	return max(timing.LinkDial.Get(t.server.Core.Config), 2*time.Second)
+}
+
 // dialLink may return a connection with an error; the caller finishes it.
 func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(timing.LinkDial.Get(t.server.Core.Config), 2*time.Second))
+	ctx, cancel := context.WithTimeout(ctx, t.getDialTimeout())
 	defer cancel()
-	c, err := t.server.dial(ctx, entry.PublicKey, string(entry.DirectAddress))
+	c, err := t.server.dial(ctx, entry.PublicKey, string(entry.DirectAddress), handshakeTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,8 @@ type LinkTable struct {
 	// lastSlot is the latest slot whose duties have run.
 	lastSlot         int64
 	silentReplacedAt time.Time
+	// readyAt is the time of the first step since the node last became ready, or zero.
+	readyAt time.Time
 	// announcedPeriod is in every LinkState. listedKeys holds the own nodes that all links have been told of.
 	announcedPeriod uint64
 	announcedSlot   int64
@@ -62,6 +64,7 @@ type LinkTable struct {
 }
 
 func newLinkTable(server *Server) *LinkTable {
+	server.Core.Links.SetStarting(true)
 	return &LinkTable{
 		server: server, links: map[types.EdKey]*link{}, dialing: map[grid.Origin]bool{}, policy: newLinkPolicy(server.Core.Config, server.Identity.Member),
 		routeNodes:      bounded.NewMap[grid.Origin, routeNode](maxRouteNodes),

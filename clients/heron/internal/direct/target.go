@@ -31,9 +31,10 @@ func startTarget(server *Server, address targetAddress) *target {
 	ctx, cancel := context.WithCancel(context.Background())
 	t := &target{targetAddress: address, server: server, cancel: cancel}
 	go wake.RunOnSignals(ctx, func() time.Duration {
+		startedAt := time.Now()
 		err := t.connectAndSend(ctx)
 		server.Logger.Debug("a forwarding connection ended", "address", t.address, "error", err)
-		return server.Core.GetRedialDelay()
+		return max(server.Core.GetRedialDelay()-time.Since(startedAt), time.Millisecond)
 	})
 	return t
 }
@@ -59,13 +60,17 @@ func (t *target) releaseOldTransfers(clockSlot int64) {
 }
 
 func (t *target) connectAndSend(ctx context.Context) error {
-	c, err := t.server.dial(ctx, t.key, t.address)
+	c, err := t.server.dial(ctx, t.key, t.address, t.server.Core.GetRedialDelay())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, c.close)
+	// The kernel's retransmissions back off, so after a silent partition a new connection is sooner than this one.
+	if err := c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)); err != nil {
+		return err
+	}
 	go func() { cancel(c.readFrames(t.receivePart)) }()
 	var cursor core.DeliveryCursor
 	wake.RunOnSignals(ctx, func() time.Duration {

@@ -54,22 +54,34 @@ func readBundle(ctx context.Context, location string, timeout time.Duration) ([]
 	if !config.IsURL(location) {
 		return os.ReadFile(location)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("fewer than %d bytes arrived in %s", wire.MinProgressBytes, timeout)) })
-	defer timer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	// The user information and the query string may be secrets, so no error quotes them.
+	address, err := url.Parse(location)
 	if err != nil {
-		return nil, errors.New("the URL does not parse") // The parser's error may quote a password.
+		return nil, errors.New("the URL does not parse")
 	}
-	response, err := http.DefaultClient.Do(request)
+	encoding, err := downloadURL(ctx, address, timeout)
 	if err != nil {
-		// The outer error quotes the URL, whose user information and query string may be secrets.
-		return nil, fmt.Errorf("get %s: %w", &url.URL{Scheme: request.URL.Scheme, Host: request.URL.Host, Path: request.URL.Path}, errors.Unwrap(err))
+		return nil, fmt.Errorf("get %s: %w", &url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}, err)
 	}
+	return encoding, nil
+}
+
+// downloadURL fails once timeout passes without wire.MinProgressBytes. Its errors do not name address.
+func downloadURL(parent context.Context, address *url.URL, timeout time.Duration) ([]byte, error) {
+	ctx, abort := context.WithCancelCause(parent)
+	defer abort(nil)
+	stallErr := fmt.Errorf("fewer than %d bytes arrived in %s", wire.MinProgressBytes, timeout)
+	watchdog := time.AfterFunc(timeout, func() { abort(stallErr) })
+	defer watchdog.Stop()
+
+	response, err := http.DefaultClient.Do((&http.Request{URL: address, Header: http.Header{}}).WithContext(ctx))
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	body := wire.NewProgressReader(response.Body, func() { watchdog.Reset(timeout) })
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(io.LimitReader(body, maxBundleBytes))
 	}
-	return io.ReadAll(io.LimitReader(wire.NewProgressReader(response.Body, func() { timer.Reset(timeout) }), maxBundleBytes))
+	return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
 }

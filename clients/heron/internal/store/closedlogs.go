@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // closedLogs lists in a marker the logs that Pebble has closed and not yet deleted. Pebble replays
@@ -26,9 +25,8 @@ type logList struct {
 }
 
 func parseLogName(name string) (fileNumber uint64, isLog bool) {
-	digits, hasSuffix := strings.CutSuffix(name, ".log")
-	fileNumber, err := strconv.ParseUint(digits, 10, 64)
-	return fileNumber, hasSuffix && err == nil
+	number, _, isLog := wal.ParseLogFilename(name)
+	return uint64(number), isLog
 }
 
 // openMarker checks the listed logs, or empties the list if it isOutdated.

@@ -100,6 +100,8 @@ const (
 	ConfirmationPart   BlockTimer = slot / 6
 	// BuildAssemblyWait is how long into its slot a builder waits for a parent's parts (FC-BUILD-4).
 	BuildAssemblyWait BlockTimer = slot / 6
+	// BuildLinkWait is how long a build waits for the links of a node that has just become ready.
+	BuildLinkWait BlockTimer = slot / 6
 	// AssemblyProgress is how long sync leaves a block to an assembly that gains no part (PART-SYNC-1).
 	AssemblyProgress BlockTimer = slot / 3
 	// ParentImport is how long the validation of a gossiped block waits for its parent's import.
