@@ -22,9 +22,13 @@ type importBatch struct {
 	startedAt time.Duration
 }
 
+func (b *importBatch) isBatchable(block *types.Block) bool {
+	return b.chain.IsBatchable(block, b.machine.RefreshState() == Syncing)
+}
+
 func (b *importBatch) add(block *types.Block) error {
 	now := b.chain.Clock.Monotonic()
-	if !b.chain.IsBatchable(block) {
+	if !b.isBatchable(block) {
 		if err := b.flush(); err != nil {
 			return err
 		}
@@ -44,7 +48,7 @@ func (b *importBatch) flush() error {
 	// Another fetch may have imported some meanwhile.
 	blocks, knownCount := b.blocks, 0
 	b.blocks, b.byteCount = nil, 0
-	for ; knownCount < len(blocks) && !b.chain.IsBatchable(blocks[knownCount]); knownCount++ {
+	for ; knownCount < len(blocks) && !b.isBatchable(blocks[knownCount]); knownCount++ {
 		if err := b.importBlock(chain.PreparedBlock{Block: blocks[knownCount]}); err != nil {
 			return err
 		}
