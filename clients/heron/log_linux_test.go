@@ -35,7 +35,7 @@ func writeNetwork(t *testing.T) []string {
 		"node-key":     types.FormatHex(network.GetKey("node", 0).Seed()),
 		"credential":   types.FormatHex(ssz.Marshal(&signed)),
 	} {
-		fixture.Check(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		fixture.CheckError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	return []string{
 		"--network-dir", directory, "--datadir", filepath.Join(directory, "data"), "--node-key", filepath.Join(directory, "node-key"),
@@ -57,21 +57,21 @@ func TestNodeSurvivesSIGHUPAndALogThatIsClosedOrBlocked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			reader, writer, err := os.Pipe()
-			fixture.Check(t, err)
+			fixture.CheckError(t, err)
 			defer writer.Close()
 			defer reader.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			command := exec.CommandContext(ctx, os.Args[0], writeNetwork(t)...)
 			command.Env, command.Stderr = []string{runMainVariable + "=1"}, writer
-			fixture.Check(t, command.Start())
+			fixture.CheckError(t, command.Start())
 			for lines := bufio.NewScanner(reader); lines.Scan() && !strings.Contains(lines.Text(), "msg=started"); {
 				if strings.HasPrefix(lines.Text(), "heron:") {
 					t.Fatal(lines.Text())
 				}
 			}
-			fixture.Check(t, breakLog(reader, writer))
-			fixture.Check(t, errors.Join(command.Process.Signal(syscall.SIGHUP), command.Process.Signal(syscall.SIGTERM), command.Wait()))
+			fixture.CheckError(t, breakLog(reader, writer))
+			fixture.CheckError(t, errors.Join(command.Process.Signal(syscall.SIGHUP), command.Process.Signal(syscall.SIGTERM), command.Wait()))
 		})
 	}
 }

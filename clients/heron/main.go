@@ -37,7 +37,7 @@ Flags:
 var logOutput = logstream.New(os.Stderr)
 
 func main() {
-	if err := run(os.Args[1:]); err != nil && !errors.Is(err, pflag.ErrHelp) {
+	if err := runCommand(os.Args[1:]); err != nil && !errors.Is(err, pflag.ErrHelp) {
 		exitWithError(err)
 	}
 	logOutput.Flush()
@@ -49,7 +49,7 @@ func exitWithError(err error) {
 	os.Exit(1)
 }
 
-func run(arguments []string) error {
+func runCommand(arguments []string) error {
 	flags := pflag.NewFlagSet("heron", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.Usage = func() { fmt.Print(usage, flags.FlagUsages()) }

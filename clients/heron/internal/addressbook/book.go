@@ -73,7 +73,7 @@ type Book struct {
 func New(ownKey types.EdKey, ownMember uint64, saved []SavedEntry) *Book {
 	b := &Book{ownKey: ownKey, ownMember: ownMember, byID: map[entryID][]*record{}}
 	for _, entry := range saved {
-		b.add(entry)
+		b.addEntry(entry)
 	}
 	b.isDirty = false
 	return b
@@ -85,7 +85,7 @@ func (b *Book) AddFromHello(entry wire.PeerEntry) {
 	for member := range uint64(types.MaxMembers) {
 		for _, other := range slices.Clone(b.byID[entryID{member, entry.PublicKey}]) {
 			if member != entry.Member {
-				b.remove(other)
+				b.removeRecord(other)
 			}
 		}
 	}
@@ -95,15 +95,15 @@ func (b *Book) AddFromHello(entry wire.PeerEntry) {
 
 // AddFromMember adds an entry that its own member has listed.
 func (b *Book) AddFromMember(entry wire.PeerEntry) {
-	b.add(SavedEntry{Entry: entry, IsConfirmed: true})
+	b.addEntry(SavedEntry{Entry: entry, IsConfirmed: true})
 }
 
 // AddUnconfirmed adds an entry of a peers response from a node of reporter.
 func (b *Book) AddUnconfirmed(entry wire.PeerEntry, reporter uint64) {
-	b.add(SavedEntry{Entry: entry, Reporter: reporter % types.MaxMembers})
+	b.addEntry(SavedEntry{Entry: entry, Reporter: reporter % types.MaxMembers})
 }
 
-func (b *Book) add(added SavedEntry) {
+func (b *Book) addEntry(added SavedEntry) {
 	entry := &added.Entry
 	if len(entry.PeerAddress) == 0 || entry.PublicKey == b.ownKey || entry.Member >= types.MaxMembers {
 		return
@@ -121,13 +121,13 @@ func (b *Book) add(added SavedEntry) {
 			return
 		case added.IsConfirmed || old.Reporter == added.Reporter:
 			failureSequence = old.failureSequence // A new false address gains no priority.
-			b.remove(old)
+			b.removeRecord(old)
 		}
 	}
 	if evicted := b.chooseEviction(&added); evicted != nil {
-		b.remove(evicted)
+		b.removeRecord(evicted)
 	}
-	b.insert(&record{added, digest.Sum(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence, failureSequence})
+	b.insertRecord(&record{added, digest.Sum(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence, failureSequence})
 	b.isDirty = true
 	b.Changed.Notify()
 }
@@ -163,7 +163,7 @@ func (b *Book) listConfirmed(member uint64) []*record {
 	return records[:sort.Search(len(records), func(i int) bool { return !records[i].IsConfirmed })]
 }
 
-func (b *Book) insert(added *record) {
+func (b *Book) insertRecord(added *record) {
 	records := b.byMember[added.Entry.Member]
 	index := sort.Search(len(records), func(i int) bool {
 		if records[i].IsConfirmed != added.IsConfirmed {
@@ -178,7 +178,7 @@ func (b *Book) insert(added *record) {
 	}
 }
 
-func (b *Book) remove(removed *record) {
+func (b *Book) removeRecord(removed *record) {
 	isRemoved := func(other *record) bool { return other == removed }
 	id := getID(&removed.Entry)
 	b.byID[id] = slices.DeleteFunc(b.byID[id], isRemoved)

@@ -16,8 +16,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// authenticate checks the caller's access, whose rules depend on whether the API has TLS (API-AUTH-1).
-func (s *Server) authenticate(r *request) error {
+// authenticateCaller checks the caller's access, whose rules depend on whether the API has TLS (API-AUTH-1).
+func (s *Server) authenticateCaller(r *request) error {
 	if s.CertificatePath == "" {
 		host, _, err := net.SplitHostPort(r.Host)
 		if err != nil {
@@ -52,7 +52,7 @@ func (s *Server) authenticate(r *request) error {
 		if member != s.Identity.Member && !s.Core.Config.IsDevelopment && !slices.Contains(s.TokenMembers, uint(member)) {
 			return newError(rule.CodeUnauthorized, "the token has member=%d, expected this node's %d or one of --http-members", member, s.Identity.Member)
 		}
-		err := s.Identity.Check(checker)
+		err := s.Identity.CheckCredential(checker)
 		isCertain := checker.IsDenied || rule.GetCode(err) == rule.CodeWrongSubject || rule.GetCode(err) == rule.CodeCredentialExpired
 		if notReady != nil && !isCertain && (err != nil || !slices.Contains(diagnosticPaths, r.URL.Path)) {
 			return notReady

@@ -59,7 +59,7 @@ func (c *summaryCache) getUsage(blockLimit int) bounded.Usage {
 	return c.summaries.GetUsage("block_summaries", 2048+bytesPerTransfer*blockLimit)
 }
 
-func (c *summaryCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
+func (c *summaryCache) findSummary(root types.Root) (*blockSummary, []ssz.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	summary, _ := c.summaries.Get(root)
@@ -170,7 +170,7 @@ func (s *Server) getBlockPart(r *request) error {
 }
 
 func (s *Server) findBlockSummary(block resolvedBlock) (*blockSummary, error) {
-	if summary, _ := s.blocks.find(block.Root); summary != nil && summary.manifest != nil {
+	if summary, _ := s.blocks.findSummary(block.Root); summary != nil && summary.manifest != nil {
 		return summary, nil
 	}
 	s.blockReads <- struct{}{}
@@ -184,7 +184,7 @@ func (s *Server) findBlockSummary(block resolvedBlock) (*blockSummary, error) {
 
 // loadBlockSummary runs with one of s.blockReads. finalized is set for a finalized block.
 func (s *Server) loadBlockSummary(entry *store.Entry, finalized *state.State, needsManifest bool) (*blockSummary, error) {
-	summary, partRoots := s.blocks.find(entry.Root)
+	summary, partRoots := s.blocks.findSummary(entry.Root)
 	if summary != nil && (finalized == nil || summary.feedMembers != nil) && (!needsManifest || summary.manifest != nil) {
 		return summary, nil
 	}

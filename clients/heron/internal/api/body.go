@@ -18,16 +18,16 @@ const (
 	mediaSSZ  = "application/octet-stream"
 )
 
-// read returns a body of at most maxBytes, or more than maxBytes of a longer one. The buffer
+// readCharged returns a body of at most maxBytes, or more than maxBytes of a longer one. The buffer
 // grows as bytes arrive, and its capacity stays charged until the caller releases it.
-func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err error) {
+func (b *byteBudget) readCharged(reader io.Reader, maxBytes int) (body []byte, err error) {
 	for err == nil && len(body) <= maxBytes {
 		if len(body) == cap(body) {
 			capacity, limitBytes := min(max(smallBodyBytes/16, 4*cap(body)), maxBytes+1), largeBodyBudgetBytes
 			if capacity <= smallBodyBytes {
 				limitBytes = maxBodyBudgetBytes
 			}
-			if !b.reserve(capacity-cap(body), limitBytes) {
+			if !b.reserveBytes(capacity-cap(body), limitBytes) {
 				return body, newError(rule.CodeRateLimited, "the request bodies in progress exceed %d bytes", limitBytes)
 			}
 			body = append(make([]byte, 0, capacity), body...)
@@ -47,11 +47,11 @@ func (s *Server) readBody(r *request, maxBytes int) ([]byte, error) {
 	uploadCount, limit := r.getCounts().uploads.Add(1), int64(s.connections.limit/slowUploadsDivisor)
 	defer r.getCounts().uploads.Add(-1)
 	if uploadCount <= limit {
-		return r.getBodyBudget().read(r.Body, maxBytes)
+		return r.getBodyBudget().readCharged(r.Body, maxBytes)
 	}
 	controller := http.NewResponseController(r.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(hurriedBodyTimeout))
-	body, err := r.getBodyBudget().read(r.Body, maxBytes)
+	body, err := r.getBodyBudget().readCharged(r.Body, maxBytes)
 	if err != nil {
 		return body, newError(rule.CodeRateLimited, "this member or source has %d uploads in progress, and this one took over %s", limit, hurriedBodyTimeout)
 	}
@@ -71,7 +71,7 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 			maxBytes = int(r.ContentLength)
 		}
 		body, err := s.readBody(r, maxBytes)
-		defer r.getBodyBudget().release(cap(body)) // Holds no reference, so a parsed body can be collected.
+		defer r.getBodyBudget().releaseBytes(cap(body)) // Holds no reference, so a parsed body can be collected.
 		if err != nil {
 			return err
 		} else if len(body) <= maxBytes {

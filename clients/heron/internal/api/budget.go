@@ -43,11 +43,11 @@ type byteBudget struct {
 	overall *byteBudget
 }
 
-// reserve reports whether byteCount more bytes stay within limitBytes, and then counts them.
-func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
+// reserveBytes reports whether byteCount more bytes stay within limitBytes, and then counts them.
+func (b *byteBudget) reserveBytes(byteCount, limitBytes int) bool {
 	for used := b.usedBytes.Load(); used+int64(byteCount) <= int64(limitBytes); used = b.usedBytes.Load() {
 		if b.usedBytes.CompareAndSwap(used, used+int64(byteCount)) {
-			hasRoom := b.overall == nil || b.overall.reserve(byteCount, overallBudgetFactor*limitBytes)
+			hasRoom := b.overall == nil || b.overall.reserveBytes(byteCount, overallBudgetFactor*limitBytes)
 			if !hasRoom {
 				b.usedBytes.Add(-int64(byteCount))
 			}
@@ -57,10 +57,10 @@ func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
 	return false
 }
 
-func (b *byteBudget) release(byteCount int) {
+func (b *byteBudget) releaseBytes(byteCount int) {
 	b.usedBytes.Add(-int64(byteCount))
 	if b.overall != nil {
-		b.overall.release(byteCount)
+		b.overall.releaseBytes(byteCount)
 	}
 }
 
@@ -154,13 +154,13 @@ func (r *request) reserveResponseBytes(byteCount int) error {
 	if byteCount <= smallResponseBytes || addedBytes <= 0 {
 		return nil
 	}
-	hasMemberRoom := memberBudget.reserve(addedBytes, memberLimitBytes)
+	hasMemberRoom := memberBudget.reserveBytes(addedBytes, memberLimitBytes)
 	if !hasMemberRoom {
 		return responseBudgetError(byteCount)
 	}
-	hasRoom := r.budgets.responses.reserve(addedBytes, maxResponseBytes)
+	hasRoom := r.budgets.responses.reserveBytes(addedBytes, maxResponseBytes)
 	if !hasRoom {
-		memberBudget.release(addedBytes)
+		memberBudget.releaseBytes(addedBytes)
 		return responseBudgetError(byteCount)
 	}
 	r.reservedBytes += addedBytes
@@ -169,8 +169,8 @@ func (r *request) reserveResponseBytes(byteCount int) error {
 
 func (r *request) releaseResponseBytes() {
 	if r.reservedBytes > 0 {
-		r.getResponseBudget().release(r.reservedBytes)
-		r.budgets.responses.release(r.reservedBytes)
+		r.getResponseBudget().releaseBytes(r.reservedBytes)
+		r.budgets.responses.releaseBytes(r.reservedBytes)
 		r.budgets.released.Notify()
 	}
 }

@@ -58,7 +58,7 @@ func (s *Server) getFinalityCheckpoints(r *request) error {
 	justified := postState.Core.Justified
 	return r.writeFinalizable(object{
 		"previous_justified": finalized, "finalized": finalized,
-		"current_justified": object{"epoch": formatNumber(s.Core.Config.Epoch(justified.Position.GetSlot())), "root": justified.Root},
+		"current_justified": object{"epoch": formatNumber(s.Core.Config.GetEpoch(justified.Position.GetSlot())), "root": justified.Root},
 	}, block.isFinalized)
 }
 

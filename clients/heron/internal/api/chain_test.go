@@ -11,11 +11,11 @@ import (
 // The fork's checkpoint of epoch 1 evicts the state of slot 8 before maintenance has written its snapshot.
 func TestLatestCheckpointStateIsServedAfterAForkAcrossTheEpochBoundary(t *testing.T) {
 	s := newTestServer(t)
-	blocks := s.network.Extend(s.network.Genesis, 12, true)
+	blocks := s.network.ExtendChain(s.network.Genesis, 12, true)
 	for _, block := range blocks {
-		fixture.Check(t, s.Core.Chain.Import(block.Block))
+		fixture.CheckError(t, s.Core.Chain.ImportBlock(block.Block))
 		if block.Header.GetSlot() == 8 {
-			fixture.Check(t, s.Core.Chain.Import(s.network.Propose(blocks[6], 9, transition.Proposal{}).Block))
+			fixture.CheckError(t, s.Core.Chain.ImportBlock(s.network.ProposeBlock(blocks[6], 9, transition.Proposal{}).Block))
 		}
 	}
 	s.becomeReady()

@@ -53,9 +53,9 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 		t.idle.Put(address, connection)
 	case http.StateActive: // The connection counts as idle until markActive.
 	case http.StateIdle:
-		t.move(address, t.idle)
+		t.moveConnection(address, t.idle)
 	default:
-		t.move(address, nil)
+		t.moveConnection(address, nil)
 	}
 }
 
@@ -63,11 +63,11 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 func (t *connectionTable) markActive(address string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.move(address, t.active)
+	t.moveConnection(address, t.active)
 }
 
-// move puts a connection in target, or drops it if that is nil. One that was closed for another stays out.
-func (t *connectionTable) move(address string, target *bounded.Map[string, net.Conn]) {
+// moveConnection puts a connection in target, or drops it if that is nil. One that was closed for another stays out.
+func (t *connectionTable) moveConnection(address string, target *bounded.Map[string, net.Conn]) {
 	for _, source := range []*bounded.Map[string, net.Conn]{t.idle, t.active, t.streams} {
 		if connection, isPresent := source.Get(address); isPresent {
 			source.Delete(address)
@@ -99,6 +99,6 @@ func (t *connectionTable) startStream(address string) bool {
 	if t.streams.IsFull() {
 		return false
 	}
-	t.move(address, t.streams)
+	t.moveConnection(address, t.streams)
 	return true
 }

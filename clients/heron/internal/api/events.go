@@ -41,7 +41,7 @@ func newEventHub(c *core.Core, connections *connectionTable) *eventHub {
 	return &eventHub{Core: c, connections: connections, subscribers: map[chan *[]byte][]string{}}
 }
 
-func (h *eventHub) publish(topic string, fields object) {
+func (h *eventHub) publishEvent(topic string, fields object) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var event []byte
@@ -72,7 +72,7 @@ func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.
 	}
 	if isReady {
 		if imported != nil {
-			h.publish("block", addPosition(object{"block": imported.Block.Root, "execution_optimistic": false}, "", imported.Block.Header.Position))
+			h.publishEvent("block", addPosition(object{"block": imported.Block.Root, "execution_optimistic": false}, "", imported.Block.Header.Position))
 		}
 		if current.Head.Root != h.lastHead.Root {
 			h.publishHead(current.Head)
@@ -81,13 +81,13 @@ func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.
 	previousPosition, previousEpoch := h.Core.GetReportedFinality(previous)
 	position, epoch := h.Core.GetReportedFinality(current)
 	if epoch > previousEpoch {
-		h.publish("finalized_checkpoint", object{
+		h.publishEvent("finalized_checkpoint", object{
 			"block": current.Checkpoint.Root, "state": current.Checkpoint.Header.StateRoot, "epoch": formatNumber(epoch), "execution_optimistic": false,
 		})
 	}
 	if finalized := current.Finalized; position.IsAfter(previousPosition) {
 		fields := object{"block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height)}
-		h.publish("finalized_block", addPosition(fields, "", position))
+		h.publishEvent("finalized_block", addPosition(fields, "", position))
 	}
 }
 
@@ -100,20 +100,20 @@ func (h *eventHub) publishHead(head *store.Entry) {
 		return
 	}
 	if isOrphaned {
-		h.publish("chain_reorg", addPosition(object{
+		h.publishEvent("chain_reorg", addPosition(object{
 			"depth":          formatNumber(oldHead.Header.GetSlot() - forkPosition.GetSlot()),
 			"old_head_block": oldHead.Root, "new_head_block": head.Root, "old_head_state": oldHead.Header.StateRoot,
-			"new_head_state": head.Header.StateRoot, "epoch": formatNumber(config.Epoch(head.Header.GetSlot())), "execution_optimistic": false,
+			"new_head_state": head.Header.StateRoot, "epoch": formatNumber(config.GetEpoch(head.Header.GetSlot())), "execution_optimistic": false,
 		}, "", head.Header.Position))
 	}
 	parent := h.Core.Chain.Store.GetEntry(head.Header.ParentRoot)
 	addCommonFields := func(fields object) object {
 		fields["block"], fields["state"], fields["execution_optimistic"] = head.Root, head.Header.StateRoot, false
-		fields["epoch_transition"] = parent != nil && config.Epoch(parent.Header.GetSlot()) != config.Epoch(head.Header.GetSlot())
+		fields["epoch_transition"] = parent != nil && config.GetEpoch(parent.Header.GetSlot()) != config.GetEpoch(head.Header.GetSlot())
 		return addPosition(fields, "", head.Header.Position)
 	}
-	h.publish("head", addCommonFields(object{"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot}))
-	h.publish("head_v2", object{"version": "phase0", "data": addCommonFields(object{
+	h.publishEvent("head", addCommonFields(object{"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot}))
+	h.publishEvent("head_v2", object{"version": "phase0", "data": addCommonFields(object{
 		"current_epoch_dependent_root": genesisRoot, "next_epoch_dependent_root": genesisRoot, "payload_status": "full",
 	})})
 }
@@ -147,8 +147,8 @@ func (h *eventHub) addSubscriber(remoteAddress string, topics []string) (chan *[
 	return queue, nil
 }
 
-// subscribe streams events until the client leaves or authenticate fails (API-AUTH-1).
-func (h *eventHub) subscribe(r *request, authenticate handler) error {
+// streamEvents streams events until the client leaves or authenticate fails (API-AUTH-1).
+func (h *eventHub) streamEvents(r *request, authenticate handler) error {
 	queue, err := h.addSubscriber(r.RemoteAddr, strings.Split(strings.Join(r.URL.Query()["topics"], ","), ","))
 	if err != nil {
 		return err

@@ -143,7 +143,7 @@ func (r *request) writeFeed(page *feedPage, fields []byte) error {
 			})
 		})
 	}
-	return list.finish(appendValue(appendValue(fields, "finalized", true), "execution_optimistic", false))
+	return list.finishResponse(appendValue(appendValue(fields, "finalized", true), "execution_optimistic", false))
 }
 
 // listFeedMembers returns the members of each transfer's sender and, if it counts, its recipient (API-FEED-1).

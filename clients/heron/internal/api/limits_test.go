@@ -105,7 +105,7 @@ func TestUploadsWithoutTokensAreLimitedForEachSourceAndOverall(t *testing.T) {
 		upload, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/", bytes.NewReader(body)), httptest.NewRecorder()
 		upload.RemoteAddr = fmt.Sprintf("127.0.0.%d:%d", sourceIndex+1, acceptedCounts[sourceIndex]+1)
 		upload.Header.Set("Content-Type", mediaSSZ)
-		s.adapt(func(r *request) error {
+		s.adaptHandler(func(r *request) error {
 			return s.withBody(r, []string{mediaSSZ}, func(string, []byte) error {
 				acceptedCounts[sourceIndex]++
 				sendUpload(sourceIndex)
@@ -128,7 +128,7 @@ func TestOneSourcesResponsesDoNotLimitAnothers(t *testing.T) {
 	respond := func(remoteAddress string, whileOpen func()) {
 		query := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/", nil)
 		query.RemoteAddr = remoteAddress
-		s.adapt(func(r *request) error {
+		s.adaptHandler(func(r *request) error {
 			if err := r.reserveResponseBytes(maxResponseBytes); err != nil {
 				t.Errorf("error=%v for address=%s, expected room for two sources", err, remoteAddress)
 			}
@@ -167,23 +167,23 @@ func TestStalledUploadsLeaveRoomForOtherRequests(t *testing.T) {
 	t.Cleanup(server.Close)
 	startUpload := func() net.Conn {
 		connection, err := net.Dial("tcp", server.Listener.Addr().String())
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 		_, err = fmt.Fprint(connection, "POST /puddlewick/v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n",
 			"Content-Length: 4\r\nExpect: 100-continue\r\n\r\n")
-		fixture.Check(t, err)
-		fixture.Check(t, connection.SetDeadline(time.Now().Add(bodyTimeout/2)))
+		fixture.CheckError(t, err)
+		fixture.CheckError(t, connection.SetDeadline(time.Now().Add(bodyTimeout/2)))
 		return connection
 	}
 	readStatusCode := func(connection net.Conn) int {
 		response, err := http.ReadResponse(bufio.NewReaderSize(iotest.OneByteReader(connection), 16), nil)
-		fixture.Check(t, err)
-		fixture.Check(t, response.Body.Close())
+		fixture.CheckError(t, err)
+		fixture.CheckError(t, response.Body.Close())
 		return response.StatusCode
 	}
 	finishUpload := func(connection net.Conn) {
 		_, err := connection.Write([]byte("[{}]"))
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		if code := readStatusCode(connection); code != http.StatusOK {
 			t.Fatalf("status=%d for a complete upload, expected 200", code)
 		}

@@ -140,7 +140,7 @@ func (s *Server) getProtocol(r *request) error {
 	parameters := s.Core.Chain.GetView().HeadState.GetParameters()
 	return r.writeData(object{
 		"version": formatNumber(uint64(s.Core.Chain.GetCurrentVersion())), "highest_version": formatNumber(uint64(types.HighestVersion)),
-		"upgrade_version": formatNumber(max(parameters.UpgradeVersion, 1)), "upgrade_epoch": formatNumber(s.Core.Config.Epoch(parameters.UpgradeSlot)),
+		"upgrade_version": formatNumber(max(parameters.UpgradeVersion, 1)), "upgrade_epoch": formatNumber(s.Core.Config.GetEpoch(parameters.UpgradeSlot)),
 		"block_limit":         formatNumber(uint64(parameters.GetBlockLimit(s.Core.Config))),
 		"segment_interval_ms": formatNumber(parameters.GetSegmentIntervalMs(s.Core.Config)),
 	})

@@ -20,8 +20,8 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 	c.RetainEpochs = 2
 	head := s.network.Genesis
 	for range 200 {
-		head = s.network.Extend(head, 1, true)[0]
-		fixture.Check(t, c.Import(head.Block))
+		head = s.network.ExtendChain(head, 1, true)[0]
+		fixture.CheckError(t, c.ImportBlock(head.Block))
 	}
 	s.becomeReady()
 	var isPruned atomic.Bool

@@ -19,10 +19,10 @@ import (
 func (s *testServer) zeroBlock(slot uint64) {
 	database := s.Core.Chain.Store
 	file, err := database.FS.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
-	fixture.Check(s.t, err)
+	fixture.CheckError(s.t, err)
 	entry := database.GetCanonical(types.NewPlainPosition(slot))
 	_, err = file.WriteAt(make([]byte, entry.Length), int64(entry.Offset))
-	fixture.Check(s.t, errors.Join(err, file.Close()))
+	fixture.CheckError(s.t, errors.Join(err, file.Close()))
 }
 
 func (s *testServer) getBlockStatusCode(slot uint64) int {
@@ -46,8 +46,8 @@ func TestDamagedRecentBlockThatNoPeerServesStopsGiving500(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newTestServer(t)
 			s.Logger = s.Core.Chain.Logger
-			blocks := s.network.Extend(s.network.Genesis, 21, true)
-			fixture.Import(t, s.Core.Chain, blocks...)
+			blocks := s.network.ExtendChain(s.network.Genesis, 21, true)
+			fixture.ImportBlocks(t, s.Core.Chain, blocks...)
 			s.becomeReady()
 			s.checkBlockStatusCode(slot, http.StatusOK)
 			checkpointSnapshots := s.Core.Chain.Store.ListSnapshots()
@@ -69,13 +69,13 @@ func TestDamagedRecentBlockThatNoPeerServesStopsGiving500(t *testing.T) {
 			}
 			if slot <= s.Core.Chain.GetView().Finalized.Header.GetSlot() { // A restart discards an unfinalized block.
 				_, err := chain.Open(s.Core.Chain.Options, nil)
-				fixture.Check(t, err)
+				fixture.CheckError(t, err)
 			}
 			if count := len(s.Core.Chain.Store.ListDamagedBlocks()); count != 1 {
 				t.Fatalf("damaged block count=%d, expected 1 whose repair continues", count)
 			}
 			intact := blocks[slot-1].Block
-			fixture.Check(t, s.Core.Chain.Archive.RepairBlock(intact.Root, intact))
+			fixture.CheckError(t, s.Core.Chain.Archive.RepairBlock(intact.Root, intact))
 			s.checkBlockStatusCode(slot, http.StatusOK)
 		})
 	}

@@ -131,7 +131,7 @@ func New(options Options) *Server {
 		"GET /eth/v1/beacon/headers/{id}":                     s.getHeader,
 		"GET /eth/v1/beacon/states/{id}/root":                 s.getStateRoot,
 		"GET /eth/v1/beacon/states/{id}/finality_checkpoints": s.getFinalityCheckpoints,
-		"GET " + eventsPath:                                   func(r *request) error { return s.events.subscribe(r, s.authenticate) },
+		"GET " + eventsPath:                                   func(r *request) error { return s.events.streamEvents(r, s.authenticateCaller) },
 		"GET /puddlewick/v1/protocol":                         s.getProtocol,
 		"GET /puddlewick/v1/participation":                    s.getParticipation,
 		"GET /puddlewick/v1/config":                           s.getConfig,
@@ -157,7 +157,7 @@ func New(options Options) *Server {
 	}
 	for route, handle := range routes {
 		method, path, _ := strings.Cut(route, " ")
-		s.mux.Handle(path, s.adapt(func(r *request) error {
+		s.mux.Handle(path, s.adaptHandler(func(r *request) error {
 			if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet || path == eventsPath) {
 				r.writer.Header().Set("Allow", method)
 				return newError(rule.CodeMethodNotAllowed, "method=%s, expected %s", r.Method, method)
@@ -168,7 +168,7 @@ func New(options Options) *Server {
 			return handle(r)
 		}))
 	}
-	s.mux.Handle("/", s.adapt(func(r *request) error {
+	s.mux.Handle("/", s.adaptHandler(func(r *request) error {
 		return cmp.Or(r.normalizeQuery(), newError(rule.CodeNotFound, "path=%.200q is not an endpoint", r.URL.Path))
 	}))
 	return s
@@ -202,7 +202,7 @@ func (s *Server) Start(ctx context.Context, onError func(error)) error {
 	return nil
 }
 
-func (s *Server) adapt(handle handler) http.HandlerFunc {
+func (s *Server) adaptHandler(handle handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		r := &request{Request: httpRequest, writer: writer, budgets: &s.budgets}
 		if s.CertificatePath == "" {
@@ -211,12 +211,12 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 			r.sourceBudget = budget
 		}
 		defer r.releaseResponseBytes()
-		defer func() { r.getBodyBudget().release(r.expansionBytes) }()
+		defer func() { r.getBodyBudget().releaseBytes(r.expansionBytes) }()
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
 		r.extendWriteDeadline()
-		err := s.authenticate(r)
+		err := s.authenticateCaller(r)
 		if err == nil && r.URL.Path != healthPath && r.URL.Path != eventsPath {
 			runningCount := r.getCounts().running.Add(1)
 			defer r.getCounts().running.Add(-1)

@@ -57,7 +57,7 @@ func newTestServerOf(t *testing.T, network *fixture.Network) *testServer {
 func (s *testServer) becomeReady() {
 	s.Core.Sync.Tick()
 	s.Core.Sync.NextTask()
-	fixture.Check(s.t, s.checkReady())
+	fixture.CheckError(s.t, s.checkReady())
 }
 
 // newRequest has a token of member 0 that is signed with the key of keyRole and expires in a minute.
@@ -152,7 +152,7 @@ func TestHeadQueryTestsReadinessAfterItsWait(t *testing.T) {
 		}
 		readCount++
 	}}
-	fixture.Check(t, s.checkReady())
+	fixture.CheckError(t, s.checkReady())
 	pauseIndex = 2 * readCount
 	r := newMemberRequest(t, &s.budgets, 0, nil)
 	r.SetPathValue("id", "head")
@@ -165,13 +165,13 @@ func TestReorgWhileSyncingIsReportedBeforeTheNextHead(t *testing.T) {
 	s := newTestServer(t)
 	s.becomeReady()
 	queue, err := s.events.addSubscriber("", []string{"chain_reorg"})
-	fixture.Check(t, err)
-	orphan := s.network.Extend(s.network.Genesis, 1, false, s.network.MakeTransfers(1, nil, 1, 5)...)[0]
-	fixture.Import(t, s.Core.Chain, orphan)
-	branch := s.network.Extend(s.network.Genesis, 9, false) // The clock's step ends readiness.
-	fixture.Import(t, s.Core.Chain, branch[:7]...)
+	fixture.CheckError(t, err)
+	orphan := s.network.ExtendChain(s.network.Genesis, 1, false, s.network.MakeTransfers(1, nil, 1, 5)...)[0]
+	fixture.ImportBlocks(t, s.Core.Chain, orphan)
+	branch := s.network.ExtendChain(s.network.Genesis, 9, false) // The clock's step ends readiness.
+	fixture.ImportBlocks(t, s.Core.Chain, branch[:7]...)
 	s.becomeReady()
-	fixture.Import(t, s.Core.Chain, branch[7:]...)
+	fixture.ImportBlocks(t, s.Core.Chain, branch[7:]...)
 	if count := len(queue); count != 1 || !strings.Contains(string(*<-queue), orphan.Root.String()) {
 		t.Fatalf("chain_reorg count=%d, expected one that names the orphan", count)
 	}
@@ -180,21 +180,21 @@ func TestReorgWhileSyncingIsReportedBeforeTheNextHead(t *testing.T) {
 func TestCheckpointSyncPastAnUnfinalizedHeadEndsHeadStreams(t *testing.T) {
 	s := newTestServer(t)
 	s.becomeReady()
-	oldHead := s.network.Extend(s.network.Genesis, 1, true)[0]
-	fixture.Import(t, s.Core.Chain, oldHead)
+	oldHead := s.network.ExtendChain(s.network.Genesis, 1, true)[0]
+	fixture.ImportBlocks(t, s.Core.Chain, oldHead)
 	queues := map[string]chan *[]byte{}
 	for _, topic := range eventTopics {
 		queue, err := s.events.addSubscriber("", []string{topic})
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		queues[topic] = queue
 	}
-	blocks := append([]*fixture.Node{oldHead}, s.network.Extend(oldHead, 18, true)...)
+	blocks := append([]*fixture.Node{oldHead}, s.network.ExtendChain(oldHead, 18, true)...)
 	peer := s.network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, peer, blocks[:18]...)
-	fixture.Check(t, s.Core.Chain.AdoptAnchor(peer.GetView().Record, blocks[15].Block, blocks[15].State))
-	fixture.Import(t, s.Core.Chain, blocks[16:18]...)
+	fixture.ImportBlocks(t, peer, blocks[:18]...)
+	fixture.CheckError(t, s.Core.Chain.AdoptAnchor(peer.GetView().Record, blocks[15].Block, blocks[15].State))
+	fixture.ImportBlocks(t, s.Core.Chain, blocks[16:18]...)
 	s.becomeReady()
-	fixture.Import(t, s.Core.Chain, blocks[18])
+	fixture.ImportBlocks(t, s.Core.Chain, blocks[18])
 	for topic, queue := range queues {
 		_, isOpen := s.events.subscribers[queue]
 		if isHeadTopic := topic == "head" || topic == "head_v2" || topic == "chain_reorg"; isOpen == isHeadTopic || isHeadTopic && len(queue) > 0 {
@@ -213,10 +213,10 @@ func TestEdgeCasesOfRequests(t *testing.T) {
 
 func TestHeadersAcrossAGapAreUnavailable(t *testing.T) {
 	s := newTestServer(t)
-	blocks, peer := s.network.Extend(s.network.Genesis, 18, true), s.network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, peer, blocks...)
-	fixture.Import(t, s.Core.Chain, blocks[:5]...)
-	fixture.Check(t, s.Core.Chain.AdoptAnchor(peer.GetView().Record, blocks[15].Block, blocks[15].State))
+	blocks, peer := s.network.ExtendChain(s.network.Genesis, 18, true), s.network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.ImportBlocks(t, peer, blocks...)
+	fixture.ImportBlocks(t, s.Core.Chain, blocks[:5]...)
+	fixture.CheckError(t, s.Core.Chain.AdoptAnchor(peer.GetView().Record, blocks[15].Block, blocks[15].State))
 	s.becomeReady()
 	s.checkStatus("GET", "/puddlewick/v1/headers?from_slot=1&count=3", "member", 200)
 	s.checkStatus("GET", "/puddlewick/v1/headers?from_slot=1&count=4", "member", 410)
@@ -245,9 +245,9 @@ func TestMalformedItemsCountTowardTheBudgetUntilTheResponseEnds(t *testing.T) {
 func TestTLSKeyMustBePrivate(t *testing.T) {
 	s, path := newTestServer(t), filepath.Join(t.TempDir(), "key")
 	s.Logger, s.ListenAddress, s.CertificatePath, s.KeyPath = slog.New(slog.DiscardHandler), "127.0.0.1:0", path, path
-	fixture.Check(t, os.WriteFile(path, nil, 0o600))
+	fixture.CheckError(t, os.WriteFile(path, nil, 0o600))
 	for _, mode := range []os.FileMode{0o600, 0o640, 0o602} {
-		fixture.Check(t, os.Chmod(path, mode))
+		fixture.CheckError(t, os.Chmod(path, mode))
 		if err := s.Start(t.Context(), nil); strings.Contains(fmt.Sprint(err), "chmod 600") != (mode != 0o600) {
 			t.Errorf("mode=%#o: error=%v, expected one about the permissions unless they are 0600", mode, err)
 		}

@@ -110,8 +110,8 @@ func (w *listWriter) addObject(appendFields func(output []byte) []byte) {
 	w.buffer = append(closeList(appendFields(append(w.buffer, '{')), '}'), ',')
 }
 
-// finish writes the fields beside "data" and ends the response.
-func (w *listWriter) finish(fields []byte) error {
+// finishResponse writes the fields beside "data" and ends the response.
+func (w *listWriter) finishResponse(fields []byte) error {
 	_, _ = w.Write(closeList(append(append(closeList(w.buffer, ']'), ','), fields...), '}'))
 	return nil
 }
@@ -125,5 +125,5 @@ func (w *listWriter) addStatuses(statuses []pool.Status) {
 func (r *request) writeStatuses(statuses []pool.Status) error {
 	list := r.startList()
 	list.addStatuses(statuses)
-	return list.finish(nil)
+	return list.finishResponse(nil)
 }

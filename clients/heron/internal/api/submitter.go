@@ -37,8 +37,8 @@ type submissionGroup struct {
 	done      chan struct{}
 }
 
-// join returns the request's group and its offset there. If the request opens the group, previous is the one before it, or nil.
-func (q *groupQueue) join(transfers []types.SignedTransfer) (group, previous *submissionGroup, offset int) {
+// joinGroup returns the request's group and its offset there. If the request opens the group, previous is the one before it, or nil.
+func (q *groupQueue) joinGroup(transfers []types.SignedTransfer) (group, previous *submissionGroup, offset int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.latest == nil || q.latest.isClosed || len(q.latest.transfers) >= maxGroupTransfers {
@@ -49,8 +49,8 @@ func (q *groupQueue) join(transfers []types.SignedTransfer) (group, previous *su
 	return q.latest, previous, offset
 }
 
-// submit is pool.Pool.Submit. The request that opens a group also processes it.
-func (s *submitter) submit(transfers []types.SignedTransfer) []pool.Status {
+// submitTransfers is pool.Pool.Submit. The request that opens a group also processes it.
+func (s *submitter) submitTransfers(transfers []types.SignedTransfer) []pool.Status {
 	if len(transfers) == 0 {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (s *submitter) submit(transfers []types.SignedTransfer) []pool.Status {
 	if len(transfers) >= minLargeRequest {
 		queue = &s.large
 	}
-	group, previous, offset := queue.join(transfers)
+	group, previous, offset := queue.joinGroup(transfers)
 	if offset == 0 {
 		if previous != nil {
 			<-previous.done

@@ -27,7 +27,7 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 			clients.Go(func() {
 				transfer := types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}
 				for range requestCount {
-					if statuses := s.submit([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 ||
+					if statuses := s.submitTransfers([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 ||
 						statuses[0].ID.Sender != sender || statuses[1].ID.Sender != sender {
 						t.Errorf("sender=%d got statuses %v", sender, statuses)
 					}
@@ -53,7 +53,7 @@ func TestSubmissionWaitsOnlyForTheRunningGroup(t *testing.T) {
 		for arrivalMs, expectedEndMs := range map[time.Duration]time.Duration{0: 4, 1: 8, 3: 8, 5: 12, 13: 17} {
 			clients.Go(func() {
 				time.Sleep(arrivalMs * time.Millisecond)
-				s.submit(make([]types.SignedTransfer, 16))
+				s.submitTransfers(make([]types.SignedTransfer, 16))
 				if end := time.Since(startedAt); end != expectedEndMs*time.Millisecond {
 					t.Errorf("arrival_ms=%d: end=%s, expected %d ms", arrivalMs, end, expectedEndMs)
 				}

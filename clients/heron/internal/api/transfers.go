@@ -164,7 +164,7 @@ func parseWithinBudget[Item any](s *Server, r *request, bodyBytes int, parse fun
 		return nil, nil, err
 	}
 	expansionBytes := max(0, itemBytes*len(items)-3*bodyBytes)
-	hasRoom := r.getBodyBudget().reserve(expansionBytes, maxBodyBudgetBytes)
+	hasRoom := r.getBodyBudget().reserveBytes(expansionBytes, maxBodyBudgetBytes)
 	if !hasRoom {
 		return nil, nil, newError(rule.CodeRateLimited, "the requests in progress exceed %d bytes", maxBodyBudgetBytes)
 	}
@@ -184,7 +184,7 @@ func (s *Server) postTransfers(r *request) error {
 		if err != nil {
 			return err
 		}
-		statuses := processValid(transfers, itemErrors, s.submitter.submit)
+		statuses := processValid(transfers, itemErrors, s.submitter.submitTransfers)
 		return r.writeStatuses(statuses)
 	})
 }
@@ -242,7 +242,7 @@ func (s *Server) postStatusQuery(r *request) error {
 			end := min(start+statusPartLength, len(ids))
 			list.addStatuses(processValid(ids[start:end], itemErrors[start:end], s.getStatuses))
 		}
-		return list.finish(nil)
+		return list.finishResponse(nil)
 	})
 }
 

@@ -73,7 +73,7 @@ func NewExchange(options Options) *Exchange { return &Exchange{Options: options}
 func (a *assembly) countParts() int  { return len(a.requestOrder) }
 func (a *assembly) isComplete() bool { return a.verified.count() == a.countParts() }
 
-func (a *assembly) complete(block *types.Block, now time.Duration) {
+func (a *assembly) markComplete(block *types.Block, now time.Duration) {
 	a.block, a.progressAt = block, now
 	for index := range a.countParts() {
 		a.verified.add(index)
@@ -121,7 +121,7 @@ func (e *Exchange) AddBlock(block *types.Block) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if a := e.addAssembly(block, false); a != nil {
-		a.complete(block, e.Clock.Monotonic())
+		a.markComplete(block, e.Clock.Monotonic())
 		e.sharePartsWithPreviews(a)
 	}
 }
@@ -138,7 +138,7 @@ func (e *Exchange) CompleteAssembly(block *types.Block) bool {
 	if a == nil || a.isComplete() || a.block.Signature != block.Signature {
 		return false
 	}
-	a.complete(block, e.Clock.Monotonic())
+	a.markComplete(block, e.Clock.Monotonic())
 	e.sharePartsWithPreviews(a)
 	return true
 }

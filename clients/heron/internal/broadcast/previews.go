@@ -20,7 +20,7 @@ func (e *Exchange) AddOwnPreview(parts *types.Block) {
 	defer e.mutex.Unlock()
 	a := e.addAssembly(parts, true)
 	a.isTaken = true
-	a.complete(parts, e.Clock.Monotonic())
+	a.markComplete(parts, e.Clock.Monotonic())
 }
 
 // TakePreview returns the parts of a complete preview that it has not returned before, or nil.

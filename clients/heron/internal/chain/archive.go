@@ -109,8 +109,8 @@ func (a *Archive) checkGapEnd(child *store.Entry, parentRoot types.Root, parentP
 	}
 }
 
-// Backfill verifies and stores the parent of child, the earliest block (SYNC-BACKFILL-1).
-func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
+// BackfillBlock verifies and stores the parent of child, the earliest block (SYNC-BACKFILL-1).
+func (a *Archive) BackfillBlock(child *store.Entry, block *types.Block) error {
 	if err := proof.VerifyAnchorBlock(a.Rules, block, child.Header.ParentRoot, a.GetView().FinalizedState); err != nil {
 		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
 	}

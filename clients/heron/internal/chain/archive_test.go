@@ -18,18 +18,18 @@ import (
 // joinAtAnchor returns a chain that has synced from the checkpoint blocks[15].
 func joinAtAnchor(t *testing.T, network *fixture.Network, fs vfs.FS, blocks []*fixture.Node) *chain.Chain {
 	server := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, server, blocks[:18]...)
+	fixture.ImportBlocks(t, server, blocks[:18]...)
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Check(t, c.AdoptAnchor(server.GetView().Record, blocks[15].Block, blocks[15].State))
+	fixture.CheckError(t, c.AdoptAnchor(server.GetView().Record, blocks[15].Block, blocks[15].State))
 	return c
 }
 
 func TestBackfilledBlocksSurvivePowerLoss(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 18, true, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks := network.ExtendChain(network.Genesis, 18, true, network.MakeTransfers(1, nil, 1, 5)...)
 	c := joinAtAnchor(t, network, fs, blocks)
 	for _, block := range slices.Backward(blocks[:15]) {
-		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
+		fixture.CheckError(t, c.Archive.BackfillBlock(c.GetView().Earliest, block.Block))
 		c.Archive.JoinStoredHistory()
 		restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
 		actual, expected := restarted.GetView().Earliest.Header.Position, c.GetView().Earliest.Header.Position
@@ -43,21 +43,21 @@ func TestBackfilledBlocksSurvivePowerLoss(t *testing.T) {
 func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
 	transfers := network.MakeTransfers(1, nil, 2, 5)
-	orphan := network.Propose(network.Genesis, 31, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 6)})
-	canonical := network.Propose(network.Genesis, 31, transition.Proposal{Transfers: transfers})
+	orphan := network.ProposeBlock(network.Genesis, 31, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 6)})
+	canonical := network.ProposeBlock(network.Genesis, 31, transition.Proposal{Transfers: transfers})
 	c, blocks := network.OpenChain(t, fs, chain.Options{}), []*fixture.Node{canonical}
-	fixture.Import(t, c, orphan, canonical)
+	fixture.ImportBlocks(t, c, orphan, canonical)
 	c.Store.Sync()
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	c = network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 	for index := range 50 {
-		blocks = append(blocks, network.Extend(blocks[index], 1, true)...)
-		fixture.Import(t, c, blocks[index+1])
+		blocks = append(blocks, network.ExtendChain(blocks[index], 1, true)...)
+		fixture.ImportBlocks(t, c, blocks[index+1])
 	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
 	for _, block := range slices.Backward(blocks[:c.GetView().Earliest.Header.GetSlot()-31]) {
-		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
+		fixture.CheckError(t, c.Archive.BackfillBlock(c.GetView().Earliest, block.Block))
 	}
 	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != transfers[0] {
 		t.Fatalf("inclusion=%+v, expected the canonical block's transfer", inclusion)
@@ -66,10 +66,10 @@ func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
 
 func TestRetentionCountsFromFinalizationAcrossRestarts(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 50, false, network.MakeTransfers(1, nil, 1, 5)...)
-	blocks = append(blocks, network.Extend(blocks[49], 2, true)...)
+	blocks := network.ExtendChain(network.Genesis, 50, false, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks = append(blocks, network.ExtendChain(blocks[49], 2, true)...)
 	c, head := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2}), blocks[51]
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	for elapsedSlots := range 25 {
 		isFound := findInclusion(c, 1, 0) != nil
 		if elapsedSlots < 16 && !isFound || elapsedSlots == 24 && isFound {
@@ -79,30 +79,30 @@ func TestRetentionCountsFromFinalizationAcrossRestarts(t *testing.T) {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			c = network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 		}
-		head = network.Extend(head, 1, true)[0]
-		fixture.Import(t, c, head)
+		head = network.ExtendChain(head, 1, true)[0]
+		fixture.ImportBlocks(t, c, head)
 	}
 }
 
 func TestSnapshotThatARequestFindsDamagedIsWrittenAgain(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewMem()
-	blocks := network.Extend(network.Genesis, 21, true)
+	blocks := network.ExtendChain(network.Genesis, 21, true)
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Import(t, c, append(blocks, network.Extend(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
+	fixture.ImportBlocks(t, c, append(blocks, network.ExtendChain(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
 	flipByte(t, fs, "/node/states/000000000016-"+blocks[15].Root.String(), 0)
 	for _, isDamaged := range []bool{true, false} {
 		source := c.States.OpenState(c.GetView().Checkpoint)
 		if _, err := source.ReadChunk(0); (err != nil) != isDamaged {
 			t.Fatalf("error=%v, expected one only at the first read", err)
 		}
-		fixture.Check(t, source.Close())
+		fixture.CheckError(t, source.Close())
 		c.Archive.MaintainStorage()
 	}
 }
 
 func TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	blocks := network.Extend(network.Genesis, 21, true)
+	blocks := network.ExtendChain(network.Genesis, 21, true)
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/states/") {
 			return syscall.EIO
@@ -110,7 +110,7 @@ func TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest(t *testing.T) {
 		return nil
 	})}
 	c := network.OpenChain(t, errorfs.Wrap(vfs.NewMem(), injector), chain.Options{})
-	fixture.Import(t, c, append(blocks, network.Extend(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
+	fixture.ImportBlocks(t, c, append(blocks, network.ExtendChain(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
 	injector.On()
 	checkpoints := c.ListCheckpoints(c.GetView())
 	defer func() {
@@ -127,16 +127,16 @@ func TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest(t *testing.T) {
 // REQ-CHUNKS-2: the first process ends before it has written the snapshot of slot 8.
 func TestRestartKeepsServingTheLatestCheckpointState(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	blocks := network.Extend(network.Genesis, 12, true)
+	blocks := network.ExtendChain(network.Genesis, 12, true)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	for _, block := range blocks {
-		fixture.Check(t, c.Import(block.Block))
+		fixture.CheckError(t, c.ImportBlock(block.Block))
 	}
 	c, err := chain.Open(c.Options, nil)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	source := c.States.OpenStateForPeer(c.GetView().Checkpoint)
 	if source == nil {
 		t.Fatal("the latest checkpoint has no state after a restart")
 	}
-	fixture.Check(t, source.Close())
+	fixture.CheckError(t, source.Close())
 }

@@ -42,7 +42,7 @@ func BenchmarkImport(b *testing.B) {
 					hash := ssz.Root(&transfer)
 					next[sender] = types.Transfer{Nonce: transfer.Nonce + 1, PreviousHash: [8]byte(hash[:])}
 				}
-				parent = network.Extend(parent, 1, true, transfers...)[0]
+				parent = network.ExtendChain(parent, 1, true, transfers...)[0]
 				encodings = append(encodings, parent.GetEncoding())
 			}
 			for b.Loop() {
@@ -53,8 +53,8 @@ func BenchmarkImport(b *testing.B) {
 						b.StartTimer()
 					}
 					block, err := types.DecodeBlock(encoding)
-					fixture.Check(b, err)
-					fixture.Check(b, c.Import(block))
+					fixture.CheckError(b, err)
+					fixture.CheckError(b, c.ImportBlock(block))
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*timedCount*transferCount), "µs/transfer")

@@ -35,7 +35,7 @@ func (s *CertificatePool) getUsage() bounded.Usage {
 	return s.cached.GetUsage("certificates", 1024)
 }
 
-func (p *CertificatePool) add(certificate *types.Certificate, committee *state.Committee) {
+func (p *CertificatePool) addCertificate(certificate *types.Certificate, committee *state.Committee) {
 	offered := cachedCertificate{certificate, committee.IsProof(&certificate.Commit), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -46,8 +46,8 @@ func (p *CertificatePool) add(certificate *types.Certificate, committee *state.C
 	}
 }
 
-// Find returns the first cached certificate for the block with root, or nil.
-func (p *CertificatePool) Find(root types.Root) *types.Certificate {
+// FindByBlock returns the first cached certificate for the block with root, or nil.
+func (p *CertificatePool) FindByBlock(root types.Root) *types.Certificate {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for data, cached := range p.cached.All() {

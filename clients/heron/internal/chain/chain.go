@@ -90,8 +90,8 @@ type Chain struct {
 	anchorRoots atomic.Pointer[map[types.Root]bool]
 }
 
-// Initialize writes the genesis to an empty store.
-func Initialize(database *store.Store, config *types.Config, genesisState *state.State, genesisBlock *types.Block) {
+// InitializeStore writes the genesis to an empty store.
+func InitializeStore(database *store.Store, config *types.Config, genesisState *state.State, genesisBlock *types.Block) {
 	entry := database.AppendBlock(genesisBlock)
 	database.WriteSnapshot(entry.GetSnapshotID(), genesisState)
 	database.Write(func(batch *store.Batch) {
@@ -119,7 +119,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	c.Archive = &Archive{Reader: c.Reader, states: c.States, editHistory: c.editHistory}
 	c.tree = &tree{Reader: c.Reader, states: c.States, sets: c.Sets, certificates: c.Certificates, tips: options.Store.ListTips()}
 	if genesisState != nil {
-		c.States.add(c.Rules.GenesisRoot, genesisState)
+		c.States.addLoadedState(c.Rules.GenesisRoot, genesisState)
 	}
 	if err := c.tree.loadFinality(); err != nil {
 		return nil, err

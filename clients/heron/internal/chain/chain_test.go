@@ -33,24 +33,24 @@ func findInclusion(c *chain.Chain, sender, nonce uint64) *store.Inclusion {
 
 func flipByte(t *testing.T, fs vfs.FS, path string, offset int64) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	defer file.Close()
 	value := make([]byte, 1)
 	_, err = file.ReadAt(value, offset)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	_, err = file.WriteAt([]byte{^value[0]}, offset)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 }
 
 // FC-FINAL-3 and NODE-STORE-2: a power loss after any import keeps what was reported or offered.
 func TestPowerLossKeepsFinalityAndTheSyncedHead(t *testing.T) {
 	network, random := fixture.NewNetwork(t, fixture.NewConfig(), 4), rand.New(rand.NewPCG(1, 1))
-	blocks := network.Extend(network.Genesis, 20, true, network.MakeTransfers(1, nil, 3, 5)...)
-	blocks = append(blocks, network.Extend(blocks[19], 20, false)...)
+	blocks := network.ExtendChain(network.Genesis, 20, true, network.MakeTransfers(1, nil, 3, 5)...)
+	blocks = append(blocks, network.ExtendChain(blocks[19], 20, false)...)
 	fs := vfs.NewCrashableMem()
 	c, syncedSlot := network.OpenChain(t, fs, chain.Options{}), uint64(0)
 	for index, block := range blocks {
-		fixture.Import(t, c, block)
+		fixture.ImportBlocks(t, c, block)
 		if random.IntN(3) == 0 {
 			c.Store.Sync()
 			syncedSlot = block.Header.GetSlot()
@@ -61,7 +61,7 @@ func TestPowerLossKeepsFinalityAndTheSyncedHead(t *testing.T) {
 			t.Fatalf("after slot=%d: finalized slot=%d and head slot=%d, expected %d and at least %d",
 				block.Header.Position, view.Finalized.Header.Position, view.Head.Header.Position, c.GetView().Finalized.Header.Position, syncedSlot)
 		}
-		fixture.Import(t, restarted, blocks[view.Head.Header.GetSlot():index+1]...)
+		fixture.ImportBlocks(t, restarted, blocks[view.Head.Header.GetSlot():index+1]...)
 		checkHead(t, restarted, block)
 	}
 }
@@ -70,20 +70,20 @@ func TestPowerLossKeepsFinalityAndTheSyncedHead(t *testing.T) {
 func TestDeepReorgMovesTheIndexAndBoundsSnapshots(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	orphaned, winning := network.MakeTransfers(1, nil, 3, 5), network.MakeTransfers(1, nil, 2, 7)
-	first, second := network.Extend(network.Genesis, 60, false, orphaned...), network.Extend(network.Genesis, 61, false, winning...)
+	first, second := network.ExtendChain(network.Genesis, 60, false, orphaned...), network.ExtendChain(network.Genesis, 61, false, winning...)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, c, slices.Concat(first, second[:60])...)
+	fixture.ImportBlocks(t, c, slices.Concat(first, second[:60])...)
 	checkHead(t, c, first[59])
 	if inclusion := findInclusion(c, 1, 2); inclusion == nil || inclusion.Transfer != orphaned[2] {
 		t.Fatalf("nonce 2 is %+v, expected the first branch's transfer", inclusion)
 	}
-	fixture.Import(t, c, second[60])
+	fixture.ImportBlocks(t, c, second[60])
 	checkHead(t, c, second[60])
 	if found, orphan := findInclusion(c, 1, 1), findInclusion(c, 1, 2); found == nil || found.Transfer != winning[1] || orphan != nil {
 		t.Fatalf("nonce 1 is %+v and nonce 2 is %+v, expected the second branch's transfer and none", found, orphan)
 	}
-	back := network.Extend(first[59], 2, false)
-	fixture.Import(t, c, back...)
+	back := network.ExtendChain(first[59], 2, false)
+	fixture.ImportBlocks(t, c, back...)
 	checkHead(t, c, back[1])
 	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != orphaned[0] || len(c.Store.ListSnapshots()) > 3 {
 		t.Fatalf("nonce 0 is %+v with %d snapshots, expected the first branch's transfer and at most 3", inclusion, len(c.Store.ListSnapshots()))
@@ -95,8 +95,8 @@ func TestBranchCountIsBounded(t *testing.T) {
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	var block *fixture.Node
 	for slot := range uint64(150) {
-		block = network.Propose(network.Genesis, slot+1, transition.Proposal{})
-		fixture.Check(t, c.Import(block.Block))
+		block = network.ProposeBlock(network.Genesis, slot+1, transition.Proposal{})
+		fixture.CheckError(t, c.ImportBlock(block.Block))
 	}
 	checkHead(t, c, block)
 	if len(c.Store.ListTips()) > 65 {
@@ -106,27 +106,27 @@ func TestBranchCountIsBounded(t *testing.T) {
 
 func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 12, false)
+	blocks := network.ExtendChain(network.Genesis, 12, false)
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	c.Store.Sync()
 	damaged := fs.CrashClone(vfs.CrashCloneCfg{})
 	flipByte(t, damaged, "/node/states/000000000008-"+blocks[7].Root.String(), 1000)
 	flipByte(t, damaged, "/node/blocks/000000000000", int64(c.Store.GetEntry(blocks[5].Root).Offset))
 	restarted := network.OpenChain(t, damaged, chain.Options{})
 	checkHead(t, restarted, blocks[4])
-	fixture.Import(t, restarted, blocks[5:]...)
+	fixture.ImportBlocks(t, restarted, blocks[5:]...)
 	checkHead(t, restarted, blocks[11])
 }
 
 func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks := network.ExtendChain(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...)
 	network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 	for _, block := range blocks {
 		network.Clock.Advance(network.Rules.Config.Slots(1))
-		fixture.Import(t, c, block)
+		fixture.ImportBlocks(t, c, block)
 	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
@@ -146,10 +146,10 @@ func TestUnfinalizedBlockBelowTheBoundaryIsNoCheckpoint(t *testing.T) {
 	config := fixture.NewConfig()
 	config.SlotsPerCheckpoint = 8
 	network, fs := fixture.NewNetwork(t, config, 1), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 7, false)
-	certified := network.Extend(network.Propose(blocks[5], 17, transition.Proposal{}), 1, true)[0]
+	blocks := network.ExtendChain(network.Genesis, 7, false)
+	certified := network.ExtendChain(network.ProposeBlock(blocks[5], 17, transition.Proposal{}), 1, true)[0]
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	c.AddCertificate(network.MakeCertificate(certified), certified.State.Committee)
 	restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{Pin: &store.Pin{Root: blocks[5].Root, Epoch: 1}})
 	for _, opened := range []*chain.Chain{c, restarted} {
@@ -178,9 +178,9 @@ func (f failingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 
 func TestSystemErrorDeletesNothing(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 3, false)
+	blocks := network.ExtendChain(network.Genesis, 3, false)
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	for _, part := range []string{"/states/", "/blocks/"} {
 		c.Store.FS = failingFS{fs, part}
 		func() {
@@ -196,15 +196,15 @@ func TestSystemErrorDeletesNothing(t *testing.T) {
 
 func TestForkAmongRecentEmptyBlocksNeedsNoReplay(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	blocks := network.Extend(network.Genesis, 6, false, network.MakeTransfers(1, nil, 3, 5)...)
+	blocks := network.ExtendChain(network.Genesis, 6, false, network.MakeTransfers(1, nil, 3, 5)...)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	for _, block := range blocks {
 		if c.States.OpenState(c.FindInTree(block.Root)) == nil {
 			t.Fatalf("the state of slot=%d is not cached", block.Header.Position)
 		}
 	}
-	fixture.Import(t, c, network.Extend(blocks[5], 1, false, network.MakeTransfers(2, nil, 1, 5)...)...)
+	fixture.ImportBlocks(t, c, network.ExtendChain(blocks[5], 1, false, network.MakeTransfers(2, nil, 1, 5)...)...)
 	if c.States.OpenState(c.FindInTree(blocks[0].Root)) != nil {
 		t.Fatal("the state of slot=1 is still cached after a head with transfers")
 	}
@@ -216,8 +216,8 @@ func TestIndexFindsEveryRetainedTransferAcrossRetentionLimits(t *testing.T) {
 	for _, retainEpochs := range []uint64{0, 2, 3, 0, 2} {
 		c := network.OpenChain(t, fs, chain.Options{RetainEpochs: retainEpochs})
 		for range 48 {
-			parent = network.Extend(parent, 1, true, transfers[parent.Header.GetSlot()])[0]
-			fixture.Import(t, c, parent)
+			parent = network.ExtendChain(parent, 1, true, transfers[parent.Header.GetSlot()])[0]
+			fixture.ImportBlocks(t, c, parent)
 			for nonce := range parent.Header.GetSlot() {
 				inclusion, isRetained := findInclusion(c, 1, nonce), nonce+1 >= c.GetView().Earliest.Header.GetSlot()
 				if isFound := inclusion != nil && inclusion.Transfer == transfers[nonce]; isFound != isRetained {
@@ -236,8 +236,8 @@ func TestIndexFindsEveryRetainedTransferAcrossRetentionLimits(t *testing.T) {
 
 func TestRecordOfARetiredSetIsNotStoredAsItsHandoff(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	c, blocks := network.OpenChain(t, vfs.NewMem(), chain.Options{}), network.Extend(network.Genesis, 3, false)
-	fixture.Import(t, c, blocks...)
+	c, blocks := network.OpenChain(t, vfs.NewMem(), chain.Options{}), network.ExtendChain(network.Genesis, 3, false)
+	fixture.ImportBlocks(t, c, blocks...)
 	active := network.Genesis.State.Core.Sets.Active
 	c.AddCertificate(network.MakeBlockProof(blocks[2]), state.NewCommittee(types.Sets{SetNumber: 1, Active: active}))
 
@@ -245,7 +245,7 @@ func TestRecordOfARetiredSetIsNotStoredAsItsHandoff(t *testing.T) {
 	forgedState.SetSets(types.Sets{Active: active, Pending: active[:1]})
 	source := types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(1), SetsRoot: forgedState.Committee.Root}}, nil)
 	proof := network.MakeBlockProof(&fixture.Node{Block: source, State: forgedState})
-	fixture.Check(t, c.AddRecord(&types.FinalizedRecord{
+	fixture.CheckError(t, c.AddRecord(&types.FinalizedRecord{
 		Proof: types.FinalityProof{Data: proof.Data, Commit: proof.Commit}, Delta: forgedState.Committee.GetDelta(), SourceHeader: source.Header,
 	}))
 	if count := c.Sets.GetHandoffCount(); count != 0 {
@@ -273,8 +273,8 @@ func TestSnapshotIsDeferredOnlyWhileThePreviousOneBoundsTheReplay(t *testing.T) 
 	const delaySlots = 3
 	head, epochSlots := network.Genesis, network.Rules.Config.SlotsPerEpoch
 	for slot := uint64(1); slot < 3*epochSlots; slot++ {
-		head = network.Extend(head, 1, true)[0]
-		fixture.Check(t, c.Import(head.Block))
+		head = network.ExtendChain(head, 1, true)[0]
+		fixture.CheckError(t, c.ImportBlock(head.Block))
 		// No maintenance runs, so epoch 2 lacks the snapshot of epoch 1.
 		isExpected := slot >= epochSlots && slot < epochSlots+delaySlots
 		if canDefer := c.Archive.CanDeferMaintenance(delaySlots); canDefer != isExpected {

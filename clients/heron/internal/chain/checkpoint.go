@@ -24,7 +24,7 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.Block, a
 	entry := c.Store.AppendBlock(block)
 	c.Store.WriteSnapshot(entry.GetSnapshotID(), anchorState)
 	c.States.releaseBefore(types.NewSlotEnd(types.MaxSlot))
-	c.States.add(block.Root, anchorState)
+	c.States.addLoadedState(block.Root, anchorState)
 	c.applyChange(nil, func() {
 		c.Store.Write(func(batch *store.Batch) {
 			c.tree.truncateCanonical(batch, next.Finalized.Header.Position)

@@ -43,7 +43,7 @@ func (f *FailureTracker) getUsage() bounded.Usage {
 	return bounded.NewUsage("failed_blocks", f.failed.Len()+f.descendants.Len(), maxFailedBlocks+maxDescendants, 768)
 }
 
-func (f *FailureTracker) find(root types.Root) *failedBlock {
+func (f *FailureTracker) findFailure(root types.Root) *failedBlock {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.divergedAt != nil && f.divergedAt.entry.Root == root {
@@ -56,7 +56,7 @@ func (f *FailureTracker) find(root types.Root) *failedBlock {
 	return failure
 }
 
-func (f *FailureTracker) put(target *bounded.Map[types.Root, *failedBlock], root types.Root, failure *failedBlock) {
+func (f *FailureTracker) putFailure(target *bounded.Map[types.Root, *failedBlock], root types.Root, failure *failedBlock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	target.Put(root, failure)
@@ -88,7 +88,9 @@ func (f *FailureTracker) getDivergence() *failedBlock {
 }
 
 // IsFailedOrDescendant reports whether a block failed or descends from one that did.
-func (f *FailureTracker) IsFailedOrDescendant(root types.Root) bool { return f.find(root) != nil }
+func (f *FailureTracker) IsFailedOrDescendant(root types.Root) bool {
+	return f.findFailure(root) != nil
+}
 
 // IsDiverged reports whether a quorum has certified a chain that fails this node's transition (FC-DIVERGE-2).
 func (f *FailureTracker) IsDiverged() bool { return f.getDivergence() != nil }
@@ -105,7 +107,7 @@ func (c *Chain) recordFailure(block *types.Block, getEntry func() *store.Entry, 
 	if forgotten := c.Failures.evictOldestIfFull(); forgotten != nil {
 		c.Store.FreeBlock(forgotten.entry)
 	}
-	c.Failures.put(c.Failures.failed, block.Root, &failedBlock{getEntry(), cause})
+	c.Failures.putFailure(c.Failures.failed, block.Root, &failedBlock{getEntry(), cause})
 	if c.Hooks.OnFailure != nil {
 		c.Hooks.OnFailure()
 	}
@@ -114,11 +116,11 @@ func (c *Chain) recordFailure(block *types.Block, getEntry func() *store.Entry, 
 
 // RecordFailedDescendant tests whether a block with an unknown parent descends from a failed one (FC-DIVERGE-1).
 func (c *Chain) RecordFailedDescendant(block *types.Block) {
-	failure := c.Failures.find(block.Header.ParentRoot)
+	failure := c.Failures.findFailure(block.Header.ParentRoot)
 	if failure == nil || !c.Rules.VerifyBlockSignature(c.GetView().HeadState, block) {
 		return
 	}
-	c.Failures.put(c.Failures.descendants, block.Root, failure)
+	c.Failures.putFailure(c.Failures.descendants, block.Root, failure)
 	c.testCachedForDivergence()
 	if certificate := block.Body.GetCertificate(); certificate != nil {
 		if committee := c.States.FindCommittee(certificate.Data.SetsRoot); committee != nil && c.Rules.VerifyCertificate(committee, certificate) == nil {
@@ -140,9 +142,9 @@ func (c *Chain) testCachedForDivergence() {
 
 // testForDivergence implements FC-DIVERGE-2 for the data of a verified certificate or proof.
 func (f *FailureTracker) testForDivergence(data *types.VoteData) {
-	failure := f.find(data.BlockRoot)
+	failure := f.findFailure(data.BlockRoot)
 	if failure == nil {
-		failure = f.find(data.Source.Root)
+		failure = f.findFailure(data.Source.Root)
 		if failure == nil {
 			return
 		}
@@ -184,7 +186,7 @@ func (f *FailureTracker) saveDivergence(failure *failedBlock) {
 		f.Logger.Warn("cannot load the pre-state of the failed block", "error", err)
 		return
 	}
-	postState, _ := f.Rules.Apply(parent.Root, preState, block, transition.Options{}) // The error is failure.cause.
+	postState, _ := f.Rules.ApplyBlock(parent.Root, preState, block, transition.Options{}) // The error is failure.cause.
 	if postState == nil {
 		postState = preState
 	}
@@ -196,7 +198,7 @@ func (c *Chain) RetryFailedBlock() {
 	if failure := c.Failures.getDivergence(); failure != nil {
 		block, err := c.Store.ReadBlock(failure.entry)
 		if err == nil {
-			err = c.Import(block)
+			err = c.ImportBlock(block)
 		}
 		c.Logger.Debug("retried the failed block", "root", failure.entry.Root, "error", err)
 	}

@@ -28,7 +28,7 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 // transition, but for the fsync of a new finalized block.
 func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.Committee) {
 	if !certificate.Data.IsFinalize() {
-		c.Certificates.add(certificate, committee)
+		c.Certificates.addCertificate(certificate, committee)
 	}
 	// The proof comes first, since it may remove the block of a higher certificate (FC-CERT-2).
 	if record := c.observeCertificate(certificate, committee); record != nil {

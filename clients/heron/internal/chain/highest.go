@@ -26,8 +26,8 @@ type HighestCertificate struct {
 	RaisedAt time.Duration
 }
 
-// GetLooseCertificate returns the highest certificate if the head's chain does not include it, or else nil.
-func (v *View) GetLooseCertificate() *HighestCertificate {
+// GetUnincludedCertificate returns the highest certificate if the head's chain does not include it, or else nil.
+func (v *View) GetUnincludedCertificate() *HighestCertificate {
 	if v.Highest != nil && v.Highest.Data.Position.IsAfter(v.Head.Header.JustifiedPosition) {
 		return v.Highest
 	}

@@ -48,8 +48,8 @@ func newUnknownParentError(block *types.Block) error {
 		block.Header.Position)
 }
 
-// Import implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.
-func (c *Chain) Import(block *types.Block) error {
+// ImportBlock implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.
+func (c *Chain) ImportBlock(block *types.Block) error {
 	return c.ImportPrepared(PreparedBlock{Block: block})
 }
 
@@ -125,7 +125,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	var record *types.FinalizedRecord
 	if certificate := block.Body.GetCertificate(); certificate != nil {
 		record = c.observeCertificate(certificate, parentState.Committee)
-		c.Certificates.add(certificate, parentState.Committee)
+		c.Certificates.addCertificate(certificate, parentState.Committee)
 	}
 	c.applyChange(imported, func() {
 		c.tree.addToTree(parent, entry, postState)
@@ -144,10 +144,10 @@ func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*st
 	if postState := c.States.takePrepared(block.Root); postState != nil {
 		return postState, nil
 	}
-	exitGate := c.gate.enter(len(block.Body.Transfers))
+	exitGate := c.gate.beginTransition(len(block.Body.Transfers))
 	defer exitGate()
 	options := transition.Options{IsFinal: c.isInAnchor(block.Root), ListUnverified: c.Hooks.ListUnverified}
-	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, options)
+	return c.Rules.ApplyBlock(block.Header.ParentRoot, parentState, block, options)
 }
 
 // IsMissing reports whether a block is neither in the tree, nor failed, nor a failed descendant.

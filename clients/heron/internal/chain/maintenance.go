@@ -85,7 +85,7 @@ func (a *Archive) writeMissingSnapshots() (view *View, snapshots []store.Snapsho
 // deleteExcessSnapshots returns the position of the oldest finalized snapshot that it keeps.
 func (a *Archive) deleteExcessSnapshots(view *View, snapshots []store.SnapshotID) (oldest types.Position) {
 	finalizedCount, unfinalizedCount, unfinalizedLimit := 0, 0, maxUnfinalizedSnapshots
-	if config := &a.Rules.Config; config.Epoch(view.Head.Header.JustifiedPosition.GetSlot())+1 == config.Epoch(view.Head.Header.GetSlot()) {
+	if config := &a.Rules.Config; config.GetEpoch(view.Head.Header.JustifiedPosition.GetSlot())+1 == config.GetEpoch(view.Head.Header.GetSlot()) {
 		unfinalizedLimit++
 	}
 	checkpoints := a.ListCheckpoints(view)

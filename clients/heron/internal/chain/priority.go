@@ -15,8 +15,8 @@ type transitionGate struct {
 	done chan struct{}
 }
 
-// enter announces a transition of transferCount transfers, until the caller calls exit.
-func (g *transitionGate) enter(transferCount int) (exit func()) {
+// beginTransition announces a transition of transferCount transfers, until the caller calls exit.
+func (g *transitionGate) beginTransition(transferCount int) (exit func()) {
 	if edbatch.CountWorkers(transferCount) < runtime.GOMAXPROCS(0) {
 		return func() {}
 	}

@@ -13,9 +13,9 @@ func TestYieldWaitsForOneTransitionThatOccupiesEveryCore(t *testing.T) {
 	for transferCount, expected := range map[int]time.Duration{125: 0, 4096: time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			reader, startedAt := new(Reader), time.Now()
-			exitFirst := reader.gate.enter(transferCount)
+			exitFirst := reader.gate.beginTransition(transferCount)
 			time.AfterFunc(time.Second, func() {
-				reader.gate.enter(transferCount)
+				reader.gate.beginTransition(transferCount)
 				exitFirst()
 			})
 			reader.YieldToTransition()

@@ -34,17 +34,17 @@ func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 	return parent, parentState
 }
 
-// Build returns an unsigned block, whose import will not run the transition again.
-func (p *Proposals) Build(parent *store.Entry, parentState *state.State, position types.Position, proposal *transition.Proposal) *types.Block {
-	exitGate := p.gate.enter(len(proposal.Transfers))
+// BuildBlock returns an unsigned block, whose import will not run the transition again.
+func (p *Proposals) BuildBlock(parent *store.Entry, parentState *state.State, position types.Position, proposal *transition.Proposal) *types.Block {
+	exitGate := p.gate.beginTransition(len(proposal.Transfers))
 	defer exitGate()
-	block, postState := p.Rules.Build(parent.Root, parentState, position, proposal)
+	block, postState := p.Rules.BuildBlock(parent.Root, parentState, position, proposal)
 	p.states.addPrepared(block.Root, postState)
 	return block
 }
 
-// Confirm implements SERVE-5. An error with the code unknown_parent means "cannot tell".
-func (p *Proposals) Confirm(block *types.Block) error {
+// ConfirmBlock implements SERVE-5. An error with the code unknown_parent means "cannot tell".
+func (p *Proposals) ConfirmBlock(block *types.Block) error {
 	p.importing.Lock()
 	defer p.importing.Unlock()
 	parent := p.FindInTree(block.Header.ParentRoot)
@@ -59,9 +59,9 @@ func (p *Proposals) Confirm(block *types.Block) error {
 	if err != nil {
 		return newUnknownParentError(block)
 	}
-	exitGate := p.gate.enter(len(block.Body.Transfers))
+	exitGate := p.gate.beginTransition(len(block.Body.Transfers))
 	defer exitGate()
-	postState, err := p.Rules.Apply(parent.Root, parentState, block, transition.Options{IsUnsigned: true, ListUnverified: p.Hooks.ListUnverified})
+	postState, err := p.Rules.ApplyBlock(parent.Root, parentState, block, transition.Options{IsUnsigned: true, ListUnverified: p.Hooks.ListUnverified})
 	if err == nil {
 		p.states.addPrepared(block.Root, postState)
 	}
@@ -84,9 +84,9 @@ func (p *Proposals) FindParent(slot uint64) *store.Entry {
 		}
 		return certified
 	}
-	loose := view.GetLooseCertificate()
-	if loose != nil && slot >= loose.DueSlot && p.Rules.CheckCertificateData(view.Head.Root, view.HeadState, slot, &loose.Data) != nil {
-		return cmp.Or(p.findInTree(view, loose.Data.BlockRoot), view.Head)
+	unincluded := view.GetUnincludedCertificate()
+	if unincluded != nil && slot >= unincluded.DueSlot && p.Rules.CheckCertificateData(view.Head.Root, view.HeadState, slot, &unincluded.Data) != nil {
+		return cmp.Or(p.findInTree(view, unincluded.Data.BlockRoot), view.Head)
 	}
 	return view.Head
 }

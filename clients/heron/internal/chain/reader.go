@@ -95,7 +95,7 @@ func (r *Reader) GetCurrentSlot() uint64 { return uint64(max(r.GetClockSlot(), 0
 
 // GetFinalizedEpoch returns the epoch of view.Horizon, which may be later than the finalized block's (FC-FINAL-4).
 func (r *Reader) GetFinalizedEpoch(view *View) uint64 {
-	return r.Rules.Config.Epoch(view.Horizon.GetSlot())
+	return r.Rules.Config.GetEpoch(view.Horizon.GetSlot())
 }
 
 // IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.

@@ -15,16 +15,16 @@ import (
 // A freed range reads as zeros, so a block is readable exactly while it occupies disk space.
 func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	orphaned := network.Extend(network.Genesis, 34, false, network.MakeTransfers(1, nil, 3, 5)...)
-	winning := network.Extend(network.Genesis, 35, false)
-	winning = append(winning, network.Extend(winning[34], 47, true)...)
+	orphaned := network.ExtendChain(network.Genesis, 34, false, network.MakeTransfers(1, nil, 3, 5)...)
+	winning := network.ExtendChain(network.Genesis, 35, false)
+	winning = append(winning, network.ExtendChain(winning[34], 47, true)...)
 	for _, retainEpochs := range []uint64{0, 2} {
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 		c := network.OpenChainIn(t, vfs.Default, t.TempDir(), chain.Options{RetainEpochs: retainEpochs})
 		entries := map[types.Root]*store.Entry{}
 		for _, block := range slices.Concat(orphaned[:3], winning[:9], orphaned[3:20], winning[9:33], orphaned[20:], winning[33:]) {
 			network.Clock.Advance(network.Rules.Config.Slots(max(0, int(block.Header.GetSlot())-int(c.GetClockSlot()))))
-			fixture.Import(t, c, block)
+			fixture.ImportBlocks(t, c, block)
 			entries[block.Root] = c.Store.GetEntry(block.Root)
 		}
 		for index, block := range slices.Concat(winning, orphaned) {

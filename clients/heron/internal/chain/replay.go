@@ -45,7 +45,7 @@ func (s *StateCache) loadState(entry *store.Entry) (*state.State, error) {
 	}
 	postState, err := s.replayState(entry)
 	if err == nil {
-		s.add(entry.Root, postState)
+		s.addLoadedState(entry.Root, postState)
 	}
 	return postState, err
 }
@@ -83,7 +83,7 @@ func (s *StateCache) replayState(target *store.Entry) (*state.State, error) {
 		block, err := s.Store.ReadBlock(entry)
 		parentState := current
 		if err == nil {
-			current, err = s.Rules.Apply(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
+			current, err = s.Rules.ApplyBlock(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
 		}
 		if err != nil {
 			return nil, &replayError{entry, err}

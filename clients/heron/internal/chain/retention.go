@@ -23,7 +23,7 @@ func (r *Reader) noteStoredRecord(record *types.FinalizedRecord) {
 	previous := cache.latest
 	cache.latest = record
 	if previous == nil || record.SourceHeader.Position.IsBefore(previous.SourceHeader.Position) ||
-		config.Epoch(record.Proof.Data.GetBlockSlot()) != config.Epoch(previous.Proof.Data.GetBlockSlot()) {
+		config.GetEpoch(record.Proof.Data.GetBlockSlot()) != config.GetEpoch(previous.Proof.Data.GetBlockSlot()) {
 		cache.isValid = false
 	}
 }

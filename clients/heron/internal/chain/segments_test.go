@@ -40,11 +40,11 @@ func TestOnlyTwoBlocksAtOnePositionAreEvidence(t *testing.T) {
 		}
 	}
 	segments := network.ExtendInSegments(network.Genesis, 1, 3)
-	second := network.Continue(segments[1], makePayment(network, 1, nil, 1))
+	second := network.ContinueSlot(segments[1], makePayment(network, 1, nil, 1))
 	for _, block := range append(segments, second) {
 		message, err := validator.ValidateBlock(gossip.TopicBlock, block.Block)
-		fixture.Check(t, err)
-		fixture.Import(t, c, block)
+		fixture.CheckError(t, err)
+		fixture.ImportBlocks(t, c, block)
 		if isExpected := block == second; (message.Evidence != nil) != isExpected || (importEvidence != nil) != isExpected {
 			t.Fatalf("position=%d gave evidence=%v on gossip and %v on import, expected is_evidence=%t", block.Header.Position, message.Evidence,
 				importEvidence, isExpected)
@@ -56,12 +56,12 @@ func TestIndexFindsEachSegmentsTransfersAndResultsAcrossAReorgAndARestart(t *tes
 	network, fs := newVersion3Network(t), vfs.NewCrashableMem()
 	first := makePayment(network, 1, nil, 1)
 	repeated, other := makePayment(network, 1, &first, 1), makePayment(network, 1, &first, 2)
-	initial := network.Extend(network.Genesis, 1, true, first)[0]
-	orphan, winner := network.Continue(initial, other), network.Continue(initial, repeated)
+	initial := network.ExtendChain(network.Genesis, 1, true, first)[0]
+	orphan, winner := network.ContinueSlot(initial, other), network.ContinueSlot(initial, repeated)
 	// Account 3 has the same member. Reference 2 was decided only on the orphaned branch.
-	last := network.Continue(winner, makePayment(network, 3, nil, 2))
+	last := network.ContinueSlot(winner, makePayment(network, 3, nil, 2))
 	c := network.OpenChain(t, fs, chain.Options{})
-	fixture.Import(t, c, initial, orphan, winner, last)
+	fixture.ImportBlocks(t, c, initial, orphan, winner, last)
 	c.Store.Sync()
 	for _, c := range []*chain.Chain{c, network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})} {
 		checkHead(t, c, last)
@@ -83,7 +83,7 @@ func TestIndexFindsEachSegmentsTransfersAndResultsAcrossAReorgAndARestart(t *tes
 func TestIndexRefusesAResultThatDoesNotFit(t *testing.T) {
 	network := newVersion3Network(t)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	block := network.Extend(network.Genesis, 1, false, makePayment(network, 1, nil, 1))[0]
+	block := network.ExtendChain(network.Genesis, 1, false, makePayment(network, 1, nil, 1))[0]
 	block.Body.Results[0] = types.ResultCount
 	defer func() {
 		if cause := recover(); !strings.Contains(fmt.Sprint(cause), "result=8") {
@@ -114,9 +114,9 @@ func TestChainRestartsInEachShapeOfTheState(t *testing.T) {
 		case 60:
 			proposal.Transfers = []types.SignedTransfer{makePayment(network, 1, &payment, 1)}
 		}
-		head = network.Propose(head, slot, proposal)
+		head = network.ProposeBlock(head, slot, proposal)
 		c := network.OpenChain(t, fs, chain.Options{})
-		fixture.Import(t, c, head)
+		fixture.ImportBlocks(t, c, head)
 		c.Store.Sync()
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	}
@@ -153,14 +153,14 @@ func (f blockingFile) SyncData() error {
 func TestFsyncOfABlockDelaysItsVisibilityButNoOtherTransition(t *testing.T) {
 	network, fs := newVersion3Network(t), blockingFS{vfs.NewMem(), make(chan struct{})}
 	c := network.OpenChain(t, fs, chain.Options{StartJob: func(job func()) { go job() }})
-	block, sibling := network.Propose(network.Genesis, 1, transition.Proposal{}), network.Propose(network.Genesis, 2, transition.Proposal{})
+	block, sibling := network.ProposeBlock(network.Genesis, 1, transition.Proposal{}), network.ProposeBlock(network.Genesis, 2, transition.Proposal{})
 	result := make(chan error)
-	go func() { result <- c.Import(block.Block) }()
+	go func() { result <- c.ImportBlock(block.Block) }()
 	<-fs.syncs
-	fixture.Check(t, c.Proposals.Confirm(sibling.Block))
+	fixture.CheckError(t, c.Proposals.ConfirmBlock(sibling.Block))
 	checkHead(t, c, network.Genesis)
 	<-fs.syncs
-	fixture.Check(t, <-result)
+	fixture.CheckError(t, <-result)
 	checkHead(t, c, block)
 }
 
@@ -168,13 +168,13 @@ func TestFsyncOfABlockDelaysItsVisibilityButNoOtherTransition(t *testing.T) {
 func TestCertifiedAncestorIsNotStrandedForASlotBelowTheHead(t *testing.T) {
 	network := newVersion3Network(t)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	certified := network.Propose(network.Genesis, 70, transition.Proposal{})
-	fixture.Import(t, c, certified)
+	certified := network.ProposeBlock(network.Genesis, 70, transition.Proposal{})
+	fixture.ImportBlocks(t, c, certified)
 	c.AddCertificate(network.MakePlainCertificate(certified), certified.State.Committee)
-	head := network.Propose(certified, 76, transition.Proposal{})
-	fixture.Import(t, c, head)
-	if c.GetView().GetLooseCertificate() == nil {
-		t.Fatal("the certificate is not loose")
+	head := network.ProposeBlock(certified, 76, transition.Proposal{})
+	fixture.ImportBlocks(t, c, head)
+	if c.GetView().GetUnincludedCertificate() == nil {
+		t.Fatal("the certificate is included")
 	}
 	if parent := c.Proposals.FindParent(75); parent.Root != head.Root {
 		t.Fatalf("the build parent has position=%d, expected the head's %d", parent.Header.Position, head.Header.Position)
@@ -184,14 +184,14 @@ func TestCertifiedAncestorIsNotStrandedForASlotBelowTheHead(t *testing.T) {
 func TestFinalityThatLagsByFourSegmentsNeedsNoReplay(t *testing.T) {
 	network := newVersion3Network(t)
 	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	head := network.Extend(network.Genesis, 1, false)[0]
-	fixture.Import(t, c, head)
+	head := network.ExtendChain(network.Genesis, 1, false)[0]
+	fixture.ImportBlocks(t, c, head)
 	first, firstState := head, c.GetView().HeadState
 	for _, position := range []types.Position{
 		types.NewSegmentPosition(1, 0, 2), types.NewSegmentPosition(1, 0, 3), types.NewSegmentPosition(2, 0, 1), types.NewSegmentPosition(2, 0, 2),
 	} {
 		head = network.ProposeAt(head, position, transition.Proposal{Certificates: []*types.Certificate{network.MakePlainCertificate(head)}})
-		fixture.Import(t, c, head)
+		fixture.ImportBlocks(t, c, head)
 	}
 	c.AddCertificate(network.MakeBlockProof(first), first.State.Committee)
 	if view := c.GetView(); view.Finalized.Root != first.Root || view.FinalizedState != firstState {

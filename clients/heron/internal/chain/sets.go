@@ -101,8 +101,8 @@ func (s *SetRegistry) StartExtension() *SetExtension {
 	return &SetExtension{SetHistory: s.history.Clone(), registry: s}
 }
 
-// Add verifies handoffs that start at firstSetNumber <= GetHandoffCount().
-func (e *SetExtension) Add(firstSetNumber uint64, handoffs *types.Handoffs) error {
+// AddHandoffs verifies handoffs that start at firstSetNumber <= GetHandoffCount().
+func (e *SetExtension) AddHandoffs(firstSetNumber uint64, handoffs *types.Handoffs) error {
 	if err := e.Extend(firstSetNumber, handoffs.Records); err != nil {
 		return err
 	}

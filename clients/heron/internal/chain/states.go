@@ -74,8 +74,8 @@ func newStateCache(reader *Reader) *StateCache {
 	return s
 }
 
-// add caches a state that was loaded.
-func (s *StateCache) add(root types.Root, postState *state.State) {
+// addLoadedState caches a state that was loaded.
+func (s *StateCache) addLoadedState(root types.Root, postState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.parent.Put(root, postState)
@@ -85,8 +85,8 @@ func (s *StateCache) add(root types.Root, postState *state.State) {
 // addImported caches the states around an import.
 func (s *StateCache) addImported(block *types.Block, parentState, postState *state.State) {
 	parentRoot, justifiedRoot := block.Header.ParentRoot, postState.Core.Justified.Root
-	justifiedState := s.get(justifiedRoot)
-	s.add(parentRoot, parentState)
+	justifiedState := s.getState(justifiedRoot)
+	s.addLoadedState(parentRoot, parentState)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if justifiedState != nil {
@@ -153,7 +153,7 @@ func deleteStatesBefore(states *stateMap, position types.Position) {
 	}
 }
 
-func (s *StateCache) get(root types.Root) *state.State {
+func (s *StateCache) getState(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.segments, s.unsaved} {
@@ -184,7 +184,7 @@ func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 	}
 }
 
-// releaseBefore drops the states that finality has made useless.
+// releaseBefore drops the states that precede the finalized position.
 func (s *StateCache) releaseBefore(position types.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -244,7 +244,7 @@ func (s *StateCache) findCachedState(root types.Root) *state.State {
 	} else if view != nil && root == view.Finalized.Root {
 		return view.FinalizedState
 	}
-	return s.get(root)
+	return s.getState(root)
 }
 
 // FindSchedule returns the schedule of a block of the tree, or nil if its sets are not known. It never replays a block.

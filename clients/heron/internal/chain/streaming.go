@@ -119,7 +119,7 @@ func (p *Proposals) FindSegmentParent(root types.Root, position types.Position, 
 
 // FindCertificate returns a certificate for the block with root, or nil.
 func (p *Proposals) FindCertificate(root types.Root) *types.Certificate {
-	certificate := p.certificates.Find(root)
+	certificate := p.certificates.FindByBlock(root)
 	if highest := p.GetView().Highest; certificate == nil && highest != nil && highest.Data.BlockRoot == root {
 		return highest.Certificate
 	}

@@ -11,7 +11,7 @@ import (
 
 const requiredKeys = "network-dir: network\ndatadir: /data\nnode-key: key\ncredential: credential\n"
 
-func parse(t *testing.T, file string, arguments ...string) (*Config, error) {
+func parseFlags(t *testing.T, file string, arguments ...string) (*Config, error) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func parse(t *testing.T, file string, arguments ...string) (*Config, error) {
 }
 
 func TestFlagsOverrideTheFileAndPathsAreRelativeToIt(t *testing.T) {
-	c, err := parse(t, requiredKeys+"port: 1\ndirect-port: 2\nboot-nodes: []\ndebug-level: INFO\nassume-synced: Yes\n", "--port", "3")
+	c, err := parseFlags(t, requiredKeys+"port: 1\ndirect-port: 2\nboot-nodes: []\ndebug-level: INFO\nassume-synced: Yes\n", "--port", "3")
 	if err != nil || c.Port != 3 || c.DirectPort != 2 || c.BootNodes == nil || c.DataDirectory != "/data" ||
 		c.NodeKeyPath != filepath.Join(filepath.Dir(c.configPath), "key") {
 		t.Fatalf("config=%+v, error=%v", c, err)
@@ -41,7 +41,7 @@ func TestBadSettingsNameTheirCause(t *testing.T) {
 		"max-peers: 010": "leading zero", "assume-synced: 1": "true, false", "debug-level: info+2": "--debug-level",
 		"advertise-address: '[::]'": "unspecified", "advertise-address: localhost:9000": "without a port",
 	} {
-		if _, err := parse(t, requiredKeys+line); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := parseFlags(t, requiredKeys+line); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error=%v, expected one with %q", line, err, expected)
 		}
 	}
@@ -81,7 +81,7 @@ func FuzzParsers(f *testing.F) {
 }
 
 func TestBracketedAdvertiseAddressIsNormalized(t *testing.T) {
-	if c, err := parse(t, requiredKeys, "--advertise-address", "[::1]"); err != nil || c.AdvertiseAddress != "::1" {
+	if c, err := parseFlags(t, requiredKeys, "--advertise-address", "[::1]"); err != nil || c.AdvertiseAddress != "::1" {
 		t.Fatalf("address=%q, error=%v, expected ::1", c.AdvertiseAddress, err)
 	}
 }

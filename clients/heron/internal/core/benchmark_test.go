@@ -44,7 +44,7 @@ func BenchmarkEmptySegment(b *testing.B) {
 		n.Core = New(Options{Chain: network.OpenChainIn(b, vfs.Default, b.TempDir(), chain.Options{StartJob: func(job func()) { go job() }}), Environment: n})
 		n.runTasks()
 		signer := attachSigner(b, n, 0, 0)
-		n.Votes.Access(func(pool *grid.Pool) { pool.OpenLink(link, 1) })
+		n.Votes.AccessPool(func(pool *grid.Pool) { pool.OpenLink(link, 1) })
 		for index, block := range blocks {
 			if index == warmUpCount {
 				b.StartTimer()
@@ -52,18 +52,18 @@ func BenchmarkEmptySegment(b *testing.B) {
 			network.Clock.UnixMs = config.SlotStartMs(int64(block.Header.GetSlot()))
 			n.Sync.Tick()
 			message, err := n.ValidateGossip(link.Key, gossip.TopicBlock, block.GetEncoding())
-			fixture.Check(b, err)
+			fixture.CheckError(b, err)
 			n.ImportAccepted(message.Block)
 			n.FollowHead()
 			for _, r := range rounds[index] {
 				n.Votes.ApplyResults()
-				n.Signers.Update()
+				n.Signers.UpdateSigners()
 				_, err := signer.HandleFrame(wire.KindSubmitVote, r.vote)
-				fixture.Check(b, err)
-				n.Votes.Access(func(pool *grid.Pool) {
+				fixture.CheckError(b, err)
+				n.Votes.AccessPool(func(pool *grid.Pool) {
 					err = pool.HandleFrame(link.Key, wire.Frame{Kind: wire.KindCertificate, Payload: r.certificate})
 				})
-				fixture.Check(b, err)
+				fixture.CheckError(b, err)
 			}
 			n.Votes.ApplyResults()
 			if n.Chain.GetView().Finalized.Root != block.Root || !n.IsReady() {

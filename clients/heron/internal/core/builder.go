@@ -51,9 +51,9 @@ type sumRequest struct {
 	isCertified bool
 }
 
-// Prepare does what a proposer's node does in the slot before its own. It returns the time until
+// PrepareProposal does what a proposer's node does in the slot before its own. It returns the time until
 // it is due again, or 0 if the next tick, head or route is soon enough.
-func (b *Builder) Prepare() time.Duration {
+func (b *Builder) PrepareProposal() time.Duration {
 	slot := b.core.Chain.GetCurrentSlot() + 1
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -121,14 +121,14 @@ func (b *Builder) requestSums() {
 	if parent.Header.Position.IsZero() || schedule == nil || !c.Signers.isAttached(schedule.GetProposer(c.Chain.Rules.GenesisRoot, b.slot)) {
 		return
 	}
-	data, request := b.findAttendanceData(parent), sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}
+	data, request := b.findAttendanceData(parent), sumRequest{parent.Root, c.Chain.Certificates.FindByBlock(parent.Root) != nil}
 	if data != nil {
 		request = sumRequest{data.BlockRoot, true}
 	}
 	if request == b.summed {
 		if data != nil && !b.isCollected && c.IsSlotPast(timing.SumCollection) {
 			b.isCollected = true
-			c.Votes.Access(func(pool *grid.Pool) { pool.CollectAgain(data) })
+			c.Votes.AccessPool(func(pool *grid.Pool) { pool.CollectAgain(data) })
 		}
 		return
 	}
@@ -140,7 +140,7 @@ func (b *Builder) requestSums() {
 		data = new(parentState.GetVoteData(parent.Root))
 	}
 	b.summed, b.isCollected = request, false
-	c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(data) })
+	c.Votes.AccessPool(func(pool *grid.Pool) { pool.RequestSums(data) })
 }
 
 // findAttendanceData returns the vote data of the first segment of parent's slot, or nil if that is parent. A slow
@@ -150,7 +150,7 @@ func (b *Builder) findAttendanceData(parent *store.Entry) *types.VoteData {
 	if len(segments) < 2 {
 		return nil
 	}
-	if certificate := b.core.Chain.Certificates.Find(segments[0].Root); certificate != nil {
+	if certificate := b.core.Chain.Certificates.FindByBlock(segments[0].Root); certificate != nil {
 		return &certificate.Data
 	}
 	return nil
@@ -231,7 +231,7 @@ func (b *Builder) buildInitialBlock(slot, groupID uint64) *types.Block {
 	}
 	position, proposal := parentState.GetParameters().GetInitialPosition(slot), b.newFirstProposal(parent, parentState, slot)
 	if c.Sync.IsCatchingUp() { // The block will be orphaned, so its transfers would be executed for nothing.
-		return c.Chain.Proposals.Build(parent, parentState, position, proposal)
+		return c.Chain.Proposals.BuildBlock(parent, parentState, position, proposal)
 	}
 	prefix := pool.NewPrefix(parentState)
 	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= parentState.GetParameters().GetBlockLimit(c.Config) {
@@ -268,10 +268,10 @@ func (b *Builder) newFirstProposal(parent *store.Entry, parentState *state.State
 	var collected *types.Certificate
 	data := b.findAttendanceData(parent)
 	if data != nil {
-		c.Votes.Access(func(pool *grid.Pool) { proposal.Attendance = pool.CollectAgain(data) })
+		c.Votes.AccessPool(func(pool *grid.Pool) { proposal.Attendance = pool.CollectAgain(data) })
 	}
 	if data == nil || c.Chain.Proposals.FindCertificate(parent.Root) == nil {
-		c.Votes.Access(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
+		c.Votes.AccessPool(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
 	}
 	proposal.Certificates = slices.DeleteFunc([]*types.Certificate{collected, c.Chain.Proposals.ChooseCertificate(parent, parentState, slot)},
 		func(certificate *types.Certificate) bool { return certificate == nil })
@@ -289,7 +289,7 @@ func (b *Builder) buildWithTransfers(
 	}
 	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(parent.Root, prefix, position.GetSlot(), room, limit))
 	prefix.FillProposal(proposal, transfers, hashes)
-	return c.Chain.Proposals.Build(parent, parentState, position, proposal)
+	return c.Chain.Proposals.BuildBlock(parent, parentState, position, proposal)
 }
 
 // getCertificateWait implements SEGMENT-PARENT-1: signers may still lock on the previous slot's last segment.

@@ -13,8 +13,8 @@ import (
 // checkMidway after the third of them.
 func runCatchUp(t *testing.T, checkMidway func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node)) *testNode {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	minority := network.Extend(network.Genesis, 8, false)
-	majority := network.Extend(network.Genesis, 16, false, network.MakeTransfers(2, nil, 1, 5)...)
+	minority := network.ExtendChain(network.Genesis, 8, false)
+	majority := network.ExtendChain(network.Genesis, 16, false, network.MakeTransfers(2, nil, 1, 5)...)
 	n := newTestNode(t, network, chain.Options{}, minority, newTestNode(t, network, chain.Options{}, majority))
 	n.Pool.Submit(network.MakeTransfers(1, nil, 2, 5))
 	frameCount := 0
@@ -43,7 +43,7 @@ func checkBuiltTransferCount(t *testing.T, n *testNode, expectedCount int) {
 
 func TestCatchUpEmptiesBuiltBlocksButSkipsNoImport(t *testing.T) {
 	n := runCatchUp(t, func(n *testNode, minority []*fixture.Node, _ *fixture.Node) {
-		gossiped := n.network.Propose(minority[7], 9, transition.Proposal{})
+		gossiped := n.network.ProposeBlock(minority[7], 9, transition.Proposal{})
 		checkBuiltTransferCount(t, n, 0)
 		n.ImportAccepted(gossiped.Block)
 		if n.Chain.IsMissing(gossiped.Root) {
@@ -58,7 +58,7 @@ func TestCatchUpEmptiesBuiltBlocksButSkipsNoImport(t *testing.T) {
 func TestForksDoNotEvictTheStateOfAFetchedBranch(t *testing.T) {
 	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
 		for slot := uint64(9); slot <= 11; slot++ {
-			fixture.Import(t, n.Chain, n.network.Propose(minority[7], slot, transition.Proposal{}))
+			fixture.ImportBlocks(t, n.Chain, n.network.ProposeBlock(minority[7], slot, transition.Proposal{}))
 		}
 		checkStateIsCached(t, n, lastFetched)
 	})
@@ -76,7 +76,7 @@ func checkStateIsCached(t *testing.T, n *testNode, lastFetched *fixture.Node) {
 // A node that is short of CPU time imports several blocks of its own branch between two of a fetch.
 func TestGrowthOfTheHeadDoesNotEvictTheStateOfAFetchedBranch(t *testing.T) {
 	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
-		fixture.Import(t, n.Chain, n.network.Extend(minority[7], 6, false)...)
+		fixture.ImportBlocks(t, n.Chain, n.network.ExtendChain(minority[7], 6, false)...)
 		checkStateIsCached(t, n, lastFetched)
 	})
 }
@@ -85,8 +85,8 @@ func TestGrowthOfTheHeadDoesNotEvictTheStateOfAFetchedBranch(t *testing.T) {
 func TestOtherFetchesDoNotEvictTheStateOfAnOlderFetchedBranch(t *testing.T) {
 	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
 		for slot := uint64(9); slot <= 11; slot++ {
-			block := n.network.Propose(minority[7], slot, transition.Proposal{})
-			fixture.Import(t, n.Chain, block)
+			block := n.network.ProposeBlock(minority[7], slot, transition.Proposal{})
+			fixture.ImportBlocks(t, n.Chain, block)
 			n.Chain.States.KeepFetched(block.Root)
 		}
 		checkStateIsCached(t, n, lastFetched)
@@ -95,12 +95,12 @@ func TestOtherFetchesDoNotEvictTheStateOfAnOlderFetchedBranch(t *testing.T) {
 
 func TestProofThatIsAnnouncedDuringAFetchIsRequestedAtOnce(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	blocks := network.Extend(network.Genesis, 2, true)
+	blocks := network.ExtendChain(network.Genesis, 2, true)
 	peer := newTestNode(t, network, chain.Options{}, blocks)
 	n := newTestNode(t, network, chain.Options{}, blocks, peer)
 	n.runSlots(1)
-	later := network.Extend(blocks[1], 4, false)
-	fixture.Import(t, peer.Chain, later...)
+	later := network.ExtendChain(blocks[1], 4, false)
+	fixture.ImportBlocks(t, peer.Chain, later...)
 	announce := func() { n.Sync.RecordStatus(syncer.Peer{}, peer.BuildStatus()) }
 	announce()
 	hadWaitingProof := false

@@ -29,7 +29,7 @@ func (s *Signer) recordClock(clock *wire.SignerClock) error {
 	return nil
 }
 
-// recordClocks keeps a foreign link's word only for its own member's groups, so that a member speaks for no more than its stake.
+// recordClocks keeps a foreign link's clocks only for its own member's groups, so that a member reports for no more than its stake.
 func (s *LinkSet) recordClocks(origin grid.Origin, message *wire.GroupClocks) error {
 	c, clocks := s.core, message.Clocks
 	if groups := c.Chain.GetView().HeadState.Core.Groups; origin.Member != c.Member && !c.Config.IsDevelopment {
@@ -39,7 +39,7 @@ func (s *LinkSet) recordClocks(origin grid.Origin, message *wire.GroupClocks) er
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if l := s.find(origin); l != nil {
+	if l := s.findLink(origin); l != nil {
 		l.clocks = &clockReport{clocks, c.Chain.Clock.Monotonic()}
 	}
 	return nil
@@ -94,7 +94,7 @@ func (s *LinkSet) sendClocks(keys []types.EdKey, slots map[uint64]uint64) {
 		message.Clocks = append(message.Clocks, wire.GroupClock{GroupID: groupID, Slot: slots[groupID]})
 	}
 	if len(message.Clocks) > 0 {
-		s.send(keys, wire.NewFrame(wire.KindGroupClocks, message))
+		s.sendFrame(keys, wire.NewFrame(wire.KindGroupClocks, message))
 	}
 }
 

@@ -14,16 +14,16 @@ import (
 // runUntilSlot advances the clock in steps that are no pause.
 func (s *streamTest) runUntilSlot(slot int64) {
 	for s.Chain.GetClockSlot() < slot {
-		s.advance(time.Second)
+		s.advanceClock(time.Second)
 		s.runTasks()
-		s.Signers.Update()
+		s.Signers.UpdateSigners()
 	}
 }
 
 func (s *streamTest) receiveClocks(origin grid.Origin, clocks ...wire.GroupClock) {
-	s.Links.Open(origin, 1)
+	s.Links.OpenLink(origin, 1)
 	_, err := s.Links.HandleFrame(origin, wire.NewFrame(wire.KindGroupClocks, &wire.GroupClocks{Clocks: clocks}))
-	fixture.Check(s.t, err)
+	fixture.CheckError(s.t, err)
 }
 
 // relayClocks returns the clocks that the link with the first key byte keyByte gets now, and forgets all frames.
@@ -33,7 +33,7 @@ func (s *streamTest) relayClocks(keyByte byte) (clocks []wire.GroupClock) {
 	for _, frame := range s.linkFrames {
 		if frame.Kind == wire.KindGroupClocks && frame.key[0] == keyByte {
 			message, err := ssz.Decode[wire.GroupClocks](frame.Payload)
-			fixture.Check(s.t, err)
+			fixture.CheckError(s.t, err)
 			clocks = append(clocks, message.Clocks...)
 		}
 	}
@@ -44,21 +44,21 @@ func (s *streamTest) relayClocks(keyByte byte) (clocks []wire.GroupClock) {
 func TestStalledNodeRelaysAndSurveysSignerClocks(t *testing.T) {
 	s := newStreamTest(t, 16)
 	signer := attachSigner(t, s.testNode, 0, 0)
-	s.Links.Open(newOrigin(0, 1), 1)
-	signer.submit(wire.KindSignerClock, &wire.SignerClock{Slot: 1})
-	s.advance(2 * time.Second)
+	s.Links.OpenLink(newOrigin(0, 1), 1)
+	signer.submitFrame(wire.KindSignerClock, &wire.SignerClock{Slot: 1})
+	s.advanceClock(2 * time.Second)
 	checkEqual(t, "clocks without a stall", s.relayClocks(1))
 
 	s.runUntilSlot(12)
 	s.Config.IsDevelopment = false
-	signer.submit(wire.KindSignerClock, &wire.SignerClock{Slot: 12})
+	signer.submitFrame(wire.KindSignerClock, &wire.SignerClock{Slot: 12})
 	s.receiveClocks(newOrigin(0, 1), wire.GroupClock{GroupID: 0, Slot: 11}, wire.GroupClock{GroupID: 5, Slot: 18})
 	s.receiveClocks(newOrigin(1, 0), wire.GroupClock{GroupID: 1, Slot: 4}, wire.GroupClock{GroupID: 2, Slot: 13})
 	s.receiveClocks(newOrigin(3, 0), wire.GroupClock{GroupID: 3, Slot: 5})
 	checkEqual(t, "clocks at the slot's start", s.relayClocks(1))
-	s.advance(2 * time.Second)
+	s.advanceClock(2 * time.Second)
 	checkEqual(t, "clocks for an own link", s.relayClocks(1), wire.GroupClock{GroupID: 0, Slot: 12})
-	s.advance(2 * time.Second)
+	s.advanceClock(2 * time.Second)
 	checkEqual(t, "clocks for a foreign link", s.relayClocks(10), wire.GroupClock{GroupID: 0, Slot: 12}, wire.GroupClock{GroupID: 5, Slot: 18})
 	checkEqual(t, "repeated clocks", s.relayClocks(10))
 
@@ -77,8 +77,8 @@ func TestStalledNodeRelaysAndSurveysSignerClocks(t *testing.T) {
 // SERVE-14.
 func TestSignerLearnsThatNoForeignNodeDials(t *testing.T) {
 	s := newStreamTest(t, 16)
-	s.Signers.Update()
-	s.Links.Open(newOrigin(1, 0), 1)
+	s.Signers.UpdateSigners()
+	s.Links.OpenLink(newOrigin(1, 0), 1)
 	s.Links.SetReachable(false)
 	var frameSlots []int64
 	var values []bool
@@ -99,11 +99,11 @@ func TestSlotCountsOnceIfASendersNonceStopsForFourIntervals(t *testing.T) {
 	var omissions []pool.Omission
 	s.OnOmission = func(omission *pool.Omission) { omissions = append(omissions, *omission) }
 	transfers, head := s.network.MakeTransfers(3, nil, 2, 5), s.first
-	s.submit(transfers...)
+	s.submitTransfers(transfers...)
 	importSegment := func(delay time.Duration, includedCount int) {
-		s.advance(delay)
-		head = s.network.Continue(head, transfers[:includedCount]...)
-		fixture.Import(t, s.Chain, head)
+		s.advanceClock(delay)
+		head = s.network.ContinueSlot(head, transfers[:includedCount]...)
+		fixture.ImportBlocks(t, s.Chain, head)
 		s.FollowHead()
 	}
 	importSegment(999*time.Millisecond, 0)

@@ -25,15 +25,15 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 	}{{"recent_roots", 3, 18, false}, {"ancestors", 3, 72, false}, {"backfill", 3, 72, true}, {"backfill_skips_the_block", 5, 70, true}} {
 		t.Run(testCase.name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-			own := network.Extend(network.Genesis, 6, true)
-			fork := network.Propose(own[1], testCase.firstSlot, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
-			archive := newTestNode(t, network, chain.Options{}, append([]*fixture.Node{own[0], own[1], fork}, network.Extend(fork, testCase.blockCount, true)...))
+			own := network.ExtendChain(network.Genesis, 6, true)
+			fork := network.ProposeBlock(own[1], testCase.firstSlot, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
+			archive := newTestNode(t, network, chain.Options{}, append([]*fixture.Node{own[0], own[1], fork}, network.ExtendChain(fork, testCase.blockCount, true)...))
 			n := newTestNode(t, network, chain.Options{}, own, archive)
 			if testCase.isPruned {
 				n.peers[0] = newTestNode(t, network, chain.Options{}, nil, archive)
 				n.peers[0].runSlots(1)
 				n.runSlots(3)
-				n.peers[0].backfill()
+				n.peers[0].runBackfill()
 				n.runSlots(1)
 				defer func() {
 					if fatalError := fmt.Sprint(recover()); !strings.Contains(fatalError, expectedMessage) ||
@@ -41,7 +41,7 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 						t.Fatalf("fatal error=%s, expected %q with the old history intact", fatalError, expectedMessage)
 					}
 				}()
-				n.backfill()
+				n.runBackfill()
 				return
 			}
 			var output strings.Builder
@@ -66,13 +66,13 @@ func TestPrunedServersAnchorIsTestedAgainstOtherMembers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-			ownBlocks := network.Extend(network.Genesis, 6, true)
+			ownBlocks := network.ExtendChain(network.Genesis, 6, true)
 			peerBlocks := ownBlocks
 			if testCase.isConflict {
-				fork := network.Propose(ownBlocks[1], 3, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
+				fork := network.ProposeBlock(ownBlocks[1], 3, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
 				peerBlocks = []*fixture.Node{ownBlocks[0], ownBlocks[1], fork}
 			}
-			peerBlocks = slices.Concat(peerBlocks, network.Extend(peerBlocks[len(peerBlocks)-1], 72, true))
+			peerBlocks = slices.Concat(peerBlocks, network.ExtendChain(peerBlocks[len(peerBlocks)-1], 72, true))
 			archive := newTestNode(t, network, chain.Options{}, peerBlocks)
 			pruned := newTestNode(t, network, chain.Options{}, nil, archive)
 			pruned.runSlots(1)
@@ -102,8 +102,8 @@ func TestPrunedServersAnchorIsTestedAgainstOtherMembers(t *testing.T) {
 func TestConflictingAnchorIsRequestedOncePerPeerAndSlot(t *testing.T) {
 	const peerCount = 4
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-	ownBlocks := network.Extend(network.Genesis, 6, true)
-	archive := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...))
+	ownBlocks := network.ExtendChain(network.Genesis, 6, true)
+	archive := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...))
 	requestCount := 0
 	archive.onRequest = func(kind byte, payload []byte) []byte {
 		if kind == wire.RequestAnchor {

@@ -214,7 +214,7 @@ func (c *Core) FollowHead() {
 	c.ImportOrphans()
 	c.Previews.dropObsolete()
 	c.Signers.dropObsoleteBlocks()
-	if omission := c.Pool.Update(); omission != nil && c.OnOmission != nil {
+	if omission := c.Pool.FollowChain(); omission != nil && c.OnOmission != nil {
 		c.OnOmission(omission)
 	}
 }

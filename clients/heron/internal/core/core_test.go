@@ -60,7 +60,7 @@ func newTestNode(t testing.TB, network *fixture.Network, options chain.Options, 
 			return types.EdSignature(ed25519.Sign(network.GetKey("node", 0), message))
 		},
 	})
-	fixture.Import(t, n.Chain, blocks...)
+	fixture.ImportBlocks(t, n.Chain, blocks...)
 	return n
 }
 
@@ -131,16 +131,16 @@ func (n *testNode) runSlots(slotCount int) {
 
 func (n *testNode) runTasks() {
 	for task, _ := n.Sync.NextTask(); task != nil; task, _ = n.Sync.NextTask() {
-		n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
+		n.Sync.CompleteTask(task, n.Fetcher.RunTask(context.Background(), task))
 	}
 }
 
-func (n *testNode) backfill() {
+func (n *testNode) runBackfill() {
 	for n.Fetcher.RunBackfill(context.Background(), 0) {
 	}
 }
 
-func (n *testNode) check(t testing.TB, expectedState syncer.State, expectedHead *fixture.Node) {
+func (n *testNode) checkStateAndHead(t testing.TB, expectedState syncer.State, expectedHead *fixture.Node) {
 	t.Helper()
 	if actual, head := n.Sync.RefreshState(), n.Chain.GetView().Head; actual != expectedState || head.Root != expectedHead.Root {
 		t.Fatalf("state=%s with head slot=%d, expected %s with slot=%d", actual, head.Header.Position, expectedState, expectedHead.Header.Position)
@@ -151,19 +151,19 @@ func (n *testNode) check(t testing.TB, expectedState syncer.State, expectedHead 
 func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 1, 5)
-	blocks := network.Extend(network.Genesis, 21, true, transfers...)
+	blocks := network.ExtendChain(network.Genesis, 21, true, transfers...)
 	liar, honest := newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)
 	for _, kind := range []byte{2, 3, 4, 6} {
 		liar.corruptedKind = kind
 		joiner := newTestNode(t, network, chain.Options{}, nil, liar, honest)
 		joiner.runSlots(1)
-		joiner.check(t, syncer.Ready, blocks[20])
+		joiner.checkStateAndHead(t, syncer.Ready, blocks[20])
 		ids := []types.TransferID{fixture.GetID(&transfers[0])}
 		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != rule.CodeHistoryUnavailable ||
 			!slices.Equal(joiner.banned, []types.EdKey{{0}}) {
 			t.Fatalf("kind=%d: status error=%v with %d bans, expected history_unavailable and a ban of the liar", kind, status.Err, len(joiner.banned))
 		}
-		joiner.backfill()
+		joiner.runBackfill()
 		if status := joiner.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || joiner.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 			t.Fatalf("kind=%d: status=%+v after the backfill, expected a finalized one", kind, status)
 		}
@@ -173,12 +173,12 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 func TestNodeOnAnUnbridgeableBranchUsesCheckpointSyncAndKeepsItsTransfers(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 2, 5)
-	blocks, minority := network.Extend(network.Genesis, 45, true), network.Extend(network.Genesis, 45, false, transfers...)
+	blocks, minority := network.ExtendChain(network.Genesis, 45, true), network.ExtendChain(network.Genesis, 45, false, transfers...)
 	pruned := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks)
 	n := newTestNode(t, network, chain.Options{}, minority, pruned)
 	n.Pool.Submit(transfers)
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[44])
+	n.checkStateAndHead(t, syncer.Ready, blocks[44])
 	if count := n.Pool.GetQueuedCount(); count != 2 || n.Chain.FindInTree(minority[44].Root) != nil {
 		t.Fatalf("queued count=%d, expected 2 and no block of the old branch", count)
 	}
@@ -186,39 +186,39 @@ func TestNodeOnAnUnbridgeableBranchUsesCheckpointSyncAndKeepsItsTransfers(t *tes
 
 func TestReadinessWithAnOldHead(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 3, true)
 	network.Clock.Advance(network.Rules.Config.Slots(10))
 	n := newTestNode(t, network, chain.Options{}, nil, newTestNode(t, network, chain.Options{}, blocks))
 	attachSigner(t, n, 0, 0)
 	n.runSlots(3)
-	n.check(t, syncer.Syncing, blocks[2]) // It has never been synced.
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2]) // It has never been synced.
 	n.Chain.Store.MarkSynced()
 	n.runSlots(2)
-	n.check(t, syncer.Ready, blocks[2])
+	n.checkStateAndHead(t, syncer.Ready, blocks[2])
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
-	n.check(t, syncer.Syncing, blocks[2])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[2]) // It waits for a slot.
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2]) // It waits for a slot.
 	n.runSlots(2)
-	n.check(t, syncer.Ready, blocks[2])
+	n.checkStateAndHead(t, syncer.Ready, blocks[2])
 	n.Sync.RemovePeer(types.EdKey{})
 	n.Sync.Tick()
-	n.check(t, syncer.Syncing, blocks[2])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 }
 
 func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 21, true)
+	blocks := network.ExtendChain(network.Genesis, 21, true)
 	server := newTestNode(t, network, chain.Options{}, blocks)
 	n := newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}, nil, server)
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[20])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[20])
 	if n.BuildStatus().FinalizedHorizon.GetSlot() != 0 {
 		t.Fatal("the status reports finality before the pin is established")
 	}
-	n.backfill()
+	n.runBackfill()
 	n.runSlots(2)
-	n.check(t, syncer.Ready, blocks[20])
+	n.checkStateAndHead(t, syncer.Ready, blocks[20])
 	defer func() {
 		if recover() == nil {
 			t.Fatal("a wrong pin is not fatal")
@@ -229,23 +229,23 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 
 func TestDivergenceAndRecovery(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 6, true)
+	blocks := network.ExtendChain(network.Genesis, 6, true)
 	n := newTestNode(t, network, chain.Options{}, blocks[:2], newTestNode(t, network, chain.Options{}, blocks))
 	n.Chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
 	n.runSlots(2)
-	n.check(t, syncer.Diverged, blocks[1])
+	n.checkStateAndHead(t, syncer.Diverged, blocks[1])
 	if files, _ := n.Chain.Store.FS.List("/node/diverged/" + blocks[2].Root.String()); len(files) != 3 || len(n.banned) != 0 {
 		t.Fatalf("saved files=%v with %d bans, expected 3 files and no ban", files, len(n.banned))
 	}
 	n.Chain.Rules.DistortStateRoot = nil
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[5])
+	n.checkStateAndHead(t, syncer.Ready, blocks[5])
 }
 
 // SYNC-FETCH-2: known blocks with ascending slots are progress, however long they take in all.
 func TestFetchOutlastsASlowPrefixOfKnownBlocks(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 21, false)
+	blocks := network.ExtendChain(network.Genesis, 21, false)
 	peer := newTestNode(t, network, chain.Options{}, blocks)
 	peer.onRequest = func(byte, []byte) []byte {
 		return ssz.Marshal(&wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: []types.Root{network.Genesis.Root}})
@@ -253,18 +253,18 @@ func TestFetchOutlastsASlowPrefixOfKnownBlocks(t *testing.T) {
 	n := newTestNode(t, network, chain.Options{}, blocks[:19], peer)
 	n.onResponseFrame = func() { network.Clock.Elapsed += 2 * time.Second }
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[20])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[20])
 }
 
 // The locator's doubling distances pass from the node's own branch over slots 48 to 66, the common ones that the peer retains.
 func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-	common := network.Extend(network.Genesis, 48, false)
+	common := network.ExtendChain(network.Genesis, 48, false)
 	// One certificate finalizes nothing, but makes slot 48 the source of the majority's first proof.
-	common = append(common, network.Extend(common[47], 1, true)...)
-	common = append(common, network.Extend(common[48], 17, false)...)
-	majority := network.Extend(common[65], 24, true)
-	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
+	common = append(common, network.ExtendChain(common[47], 1, true)...)
+	common = append(common, network.ExtendChain(common[48], 17, false)...)
+	majority := network.ExtendChain(common[65], 24, true)
+	minority := network.ExtendChain(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
 	network.Clock.Advance(peer.Config.Slots(16))
 	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
@@ -272,13 +272,13 @@ func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	}
 	n := newTestNode(t, network, chain.Options{}, slices.Concat(common, minority), peer)
 	n.runSlots(3)
-	n.check(t, syncer.Syncing, majority[23])
+	n.checkStateAndHead(t, syncer.Syncing, majority[23])
 }
 
 // SYNC-FETCH-2: a response without a later block ends the fetch.
 func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 21, false)
+	blocks := network.ExtendChain(network.Genesis, 21, false)
 	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
 	slow.onRequest = func(byte, []byte) []byte {
 		requestCount++
@@ -290,7 +290,7 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	}
 	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
+	n.checkStateAndHead(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
 	if requestCount == 0 || len(n.banned) != 0 {
 		t.Fatalf("the slow peer got %d requests and %d bans, expected at least 1 and none", requestCount, len(n.banned))
 	}
@@ -299,7 +299,7 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 // SYNC-FETCH-3: a fetch of ascending known blocks stays open, and another member has delivered by its third request.
 func TestPeerThatSendsOnlyKnownBlocksDelaysNoOtherPeer(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 21, false)
+	blocks := network.ExtendChain(network.Genesis, 21, false)
 	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
 	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
 	slow.onRequest = func(_ byte, _ []byte) []byte {
@@ -310,7 +310,7 @@ func TestPeerThatSendsOnlyKnownBlocksDelaysNoOtherPeer(t *testing.T) {
 		}
 		requestCount++
 		if requestCount >= 3 {
-			n.check(t, syncer.Syncing, blocks[19])
+			n.checkStateAndHead(t, syncer.Syncing, blocks[19])
 		}
 		if requestCount > 20 {
 			t.Fatalf("request count=%d, expected the fetch to end at the first repeated block", requestCount)
@@ -319,7 +319,7 @@ func TestPeerThatSendsOnlyKnownBlocksDelaysNoOtherPeer(t *testing.T) {
 		return ssz.Marshal(&wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{parent.Root}})
 	}
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
+	n.checkStateAndHead(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
 	if requestCount < 3 || len(n.banned) != 0 {
 		t.Fatalf("the slow peer got %d requests and %d bans, expected at least 3 and none", requestCount, len(n.banned))
 	}
@@ -329,7 +329,7 @@ func FuzzServeRequest(f *testing.F) {
 	network := fixture.NewNetwork(f, fixture.NewConfig(), 1)
 	n := &testNode{}
 	n.Core = New(Options{Chain: network.OpenChain(f, vfs.NewMem(), chain.Options{}), Environment: n})
-	fixture.Import(f, n.Chain, network.Extend(network.Genesis, 11, true)...)
+	fixture.ImportBlocks(f, n.Chain, network.ExtendChain(network.Genesis, 11, true)...)
 	for kind := range byte(10) {
 		f.Add(kind, []byte{})
 		f.Add(kind, append(network.Genesis.Header.StateRoot[:], 36, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0))
@@ -343,26 +343,26 @@ func FuzzServeRequest(f *testing.F) {
 
 func TestOrphanIsImportedAfterItsParent(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 2, true)
+	blocks := network.ExtendChain(network.Genesis, 2, true)
 	n := newTestNode(t, network, chain.Options{}, nil)
 	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != rule.CodeUnknownParent {
 		t.Fatalf("error=%v, expected unknown_parent", err)
 	}
 	n.ImportAccepted(blocks[0].Block)
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[1])
+	n.checkStateAndHead(t, syncer.Ready, blocks[1])
 }
 
 // The proof arrives on the importing goroutine, in the middle of a transition, so waiting for that would deadlock.
 func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
 	network := newVersion2Network(t, 16)
-	finalized, competitor := network.Propose(network.Genesis, 1, transition.Proposal{}), network.Propose(network.Genesis, 2, transition.Proposal{})
+	finalized, competitor := network.ProposeBlock(network.Genesis, 1, transition.Proposal{}), network.ProposeBlock(network.Genesis, 2, transition.Proposal{})
 	n := newTestNode(t, network, chain.Options{}, []*fixture.Node{finalized})
 	n.Chain.Hooks.ListUnverified = func(*state.State, *types.Block) []int {
 		n.Chain.AddCertificate(network.MakeBlockProof(finalized), finalized.State.Committee)
 		return nil
 	}
-	err := n.Chain.Import(competitor.Block)
+	err := n.Chain.ImportBlock(competitor.Block)
 	if view := n.Chain.GetView(); rule.GetCode(err) != rule.CodeUnknownParent || view.Finalized.Root != finalized.Root || view.Head.Root != finalized.Root {
 		t.Fatalf("error=%v with head slot=%d, expected unknown_parent and slot 1 finalized", err, view.Head.Header.Position)
 	}
@@ -371,7 +371,7 @@ func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
 func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T) {
 	for isPeerReady, expectedState := range map[bool]syncer.State{true: syncer.Syncing, false: syncer.Ready} {
 		network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-		blocks := network.Extend(network.Genesis, 4, true)
+		blocks := network.ExtendChain(network.Genesis, 4, true)
 		peer := newTestNode(t, network, chain.Options{}, blocks)
 		n := newTestNode(t, network, chain.Options{}, blocks[:3], peer)
 		peer.onRequest = func(_ byte, payload []byte) []byte {
@@ -381,20 +381,20 @@ func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T)
 			return payload
 		}
 		n.runSlots(1)
-		n.check(t, expectedState, blocks[3])
+		n.checkStateAndHead(t, expectedState, blocks[3])
 	}
 }
 
 func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 3, true)
 	peers := []*testNode{newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)}
 	n := newTestNode(t, network, chain.Options{}, blocks, peers...)
 	n.runSlots(1)
 	announceNextBlock := func(indices ...int) {
-		blocks = network.Extend(blocks[len(blocks)-1], 1, true)
+		blocks = network.ExtendChain(blocks[len(blocks)-1], 1, true)
 		for index, peer := range peers {
-			fixture.Import(t, peer.Chain, blocks...)
+			fixture.ImportBlocks(t, peer.Chain, blocks...)
 			if slices.Contains(indices, index) {
 				n.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{byte(index)}, Member: uint64(index)}, peer.BuildStatus())
 			}
@@ -409,7 +409,7 @@ func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 		}
 		announceNextBlock(index)
 		n.runTasks()
-		n.check(t, syncer.Ready, blocks[0])
+		n.checkStateAndHead(t, syncer.Ready, blocks[0])
 	}
 	announceNextBlock(0, 1)
 	first, _ := n.Sync.NextTask()
@@ -421,7 +421,7 @@ func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 // On a slow link, parallel copies of a full anchor block would all time out.
 func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	blocks := network.Extend(network.Genesis, 21, true)
+	blocks := network.ExtendChain(network.Genesis, 21, true)
 	peers := []*testNode{newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)}
 	joiner, requestCount := newTestNode(t, network, chain.Options{}, nil, peers...), 0
 	for _, peer := range peers {
@@ -438,19 +438,19 @@ func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
 	if requestCount != 1 {
 		t.Fatalf("the anchor block was requested %d times, expected 1", requestCount)
 	}
-	joiner.check(t, syncer.Ready, blocks[20])
+	joiner.checkStateAndHead(t, syncer.Ready, blocks[20])
 }
 
 func TestFetchFindsTheForkWithoutDownloadingTheKnownBlocks(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-	common := network.Extend(network.Genesis, 30, false)
-	better := network.Extend(common[29], 34, false)
-	own := network.Extend(common[29], 33, false, network.MakeTransfers(1, nil, 1, 5)...)
+	common := network.ExtendChain(network.Genesis, 30, false)
+	better := network.ExtendChain(common[29], 34, false)
+	own := network.ExtendChain(common[29], 33, false, network.MakeTransfers(1, nil, 1, 5)...)
 	n := newTestNode(t, network, chain.Options{}, slices.Concat(common, own), newTestNode(t, network, chain.Options{}, slices.Concat(common, better)))
 	frameCount := 0
 	n.onResponseFrame = func() { frameCount++ }
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, better[33])
+	n.checkStateAndHead(t, syncer.Syncing, better[33])
 	if frameCount > len(better)+2 {
 		t.Fatalf("frame count=%d, expected the %d new blocks and at most 2 of the 30 known ones", frameCount, len(better))
 	}
@@ -462,7 +462,7 @@ func TestStartBeforeGenesisMarksTheStoreOnlyIfTheClockWasRight(t *testing.T) {
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(-2)
 		n := newTestNode(t, network, chain.Options{}, nil)
 		n.runSlots(1)
-		n.check(t, syncer.Ready, network.Genesis)
+		n.checkStateAndHead(t, syncer.Ready, network.Genesis)
 		if !isClockRight {
 			network.Clock.UnixMs = network.Rules.Config.SlotStartMs(100)
 		}

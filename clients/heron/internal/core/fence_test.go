@@ -14,7 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// fenceTest is a ready node of member 0 with a peer of each of members 1 to 5. It needs the word of two of them.
+// fenceTest is a ready node of member 0 with a peer of each of members 1 to 5. It needs the answers of two of them.
 type fenceTest struct {
 	*testNode
 	t *testing.T
@@ -22,14 +22,14 @@ type fenceTest struct {
 
 func newFenceTest(t *testing.T) fenceTest {
 	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 6, GroupCount: 6, AccountCount: 1, Version: 3})
-	blocks := network.Extend(network.Genesis, 2, true)
+	blocks := network.ExtendChain(network.Genesis, 2, true)
 	var peers []*testNode
 	for range 5 {
 		peers = append(peers, newTestNode(t, network, chain.Options{}, blocks))
 	}
 	f := fenceTest{newTestNode(t, network, chain.Options{}, blocks, peers...), t}
 	f.advanceSlots(0)
-	f.check(t, syncer.Ready, blocks[1])
+	f.checkStateAndHead(t, syncer.Ready, blocks[1])
 	return f
 }
 
@@ -53,7 +53,7 @@ func (f fenceTest) runRequests(count int) {
 
 func (f fenceTest) checkPeersAnswered(signer *testSigner, expectedCount int) {
 	f.t.Helper()
-	f.Signers.Update()
+	f.Signers.UpdateSigners()
 	if count := bytes.Count(signer.kinds, []byte{wire.KindPeersAnswered}); count != expectedCount {
 		f.t.Fatalf("the signer has received PeersAnswered %d times, expected %d", count, expectedCount)
 	}
@@ -105,9 +105,9 @@ func TestAnswerToARequestFromBeforeTheAttachDoesNotCount(t *testing.T) {
 func TestFenceWaitsUntilTheClockReachesThePeersHighestBlock(t *testing.T) {
 	f := newFenceTest(t)
 	nowMs := f.network.Clock.UnixMs
-	side := f.network.Propose(f.network.Genesis, 5, transition.Proposal{})
+	side := f.network.ProposeBlock(f.network.Genesis, 5, transition.Proposal{})
 	for _, peer := range f.peers {
-		fixture.Import(t, peer.Chain, side)
+		fixture.ImportBlocks(t, peer.Chain, side)
 	}
 	f.network.Clock.UnixMs = nowMs
 	signer := attachSigner(t, f.testNode, 0, 0)
@@ -133,7 +133,7 @@ func TestNodeIsBackedOnlyWhileItsSignerSeesNothingLater(t *testing.T) {
 	}{{3, 4, 2, true}, {4, 4, 0, false}, {3, 5, 0, false}, {1, 2, 3, false}} {
 		status := &wire.SignerStatus{LockPosition: types.NewSlotEnd(test.lockSlot), HeadPosition: types.NewSlotEnd(test.headSlot)}
 		_, err := signer.HandleFrame(wire.KindSignerStatus, ssz.Marshal(status))
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		f.advanceSlots(test.ageSlots)
 		if f.Signers.IsBacked() != test.isExpected {
 			t.Errorf("IsBacked=%t for %+v", !test.isExpected, test)

@@ -13,7 +13,7 @@ import (
 func TestRedialDelayIsAtMostTwoIntervalsWhileStreaming(t *testing.T) {
 	s := newStreamTestWithInterval(t, 16, 200)
 	streamingDelay := s.GetRedialDelay()
-	s.advance(s.Config.Slots(8))
+	s.advanceClock(s.Config.Slots(8))
 	checkEqual(t, "redial delays", []time.Duration{streamingDelay, s.GetRedialDelay()}, 400*time.Millisecond, time.Second)
 }
 
@@ -21,31 +21,31 @@ func TestRedialDelayIsAtMostTwoIntervalsWhileStreaming(t *testing.T) {
 func TestOrphanedTransfersAreResentToTheNextSlotsBackup(t *testing.T) {
 	s := newStreamTest(t, 16)
 	s.addRoutes()
-	s.certify(s.first)
+	s.certifyBlock(s.first)
 	inViewChange, inSegment, unaffected := s.network.MakeTransfers(1, nil, 3, 5), s.network.MakeTransfers(2, nil, 1, 5), s.network.MakeTransfers(3, nil, 1, 5)
-	s.submit(slices.Concat(inViewChange, inSegment, unaffected)...)
+	s.submitTransfers(slices.Concat(inViewChange, inSegment, unaffected)...)
 	importViewChange := func(slot uint64, transfers ...types.SignedTransfer) {
 		viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(slot, 1, 1), transition.Proposal{
 			Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)}, Transfers: transfers,
 		})
-		fixture.Import(t, s.Chain, viewChange)
+		fixture.ImportBlocks(t, s.Chain, viewChange)
 		checkEqual(t, "head", []types.Root{s.Chain.GetView().Head.Root}, viewChange.Root)
 	}
 	var plan ForwardPlan
 	var cursor DeliveryCursor
 	// takeUnsent returns the next batch for the node of slot 3's proposer, who is the first backup of slot 2.
 	takeUnsent := func() []types.SignedTransfer {
-		s.advance(s.Chain.GetSegmentInterval())
+		s.advanceClock(s.Chain.GetSegmentInterval())
 		plan = s.PlanForwarding(plan)
 		index := slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 3 })
 		return cursor.TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[index]))
 	}
 	takeUnsent()
-	fixture.Import(t, s.Chain, s.network.Continue(s.first, inSegment...))
+	fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(s.first, inSegment...))
 	takeUnsent()
 	importViewChange(1, inViewChange[:2]...)
 	takeUnsent()
-	s.advance(s.Config.Slots(1))
+	s.advanceClock(s.Config.Slots(1))
 	checkEqual(t, "transfer count at the start of slot 2", []int{len(takeUnsent())}, 5)
 	importViewChange(2)
 	if resent := takeUnsent(); !slices.Equal(resent, inViewChange[:2]) {

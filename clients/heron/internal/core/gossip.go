@@ -14,7 +14,7 @@ import (
 // ValidateGossip validates a peer's message. If it accepts a block, the caller forwards it and
 // then calls ImportAccepted.
 func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (gossip.Message, error) {
-	message, err := c.Gossip.Validate(topic, data)
+	message, err := c.Gossip.ValidateMessage(topic, data)
 	switch code := rule.GetCode(err); {
 	case err == nil:
 		if message.Manifest != nil {
@@ -83,7 +83,7 @@ func (c *Core) publishEvidence(topic string, evidence any) {
 
 // Submit validates a message of this node or of one of its signers as gossip, and publishes it.
 func (c *Core) Submit(topic string, data []byte) error {
-	message, err := c.Gossip.Validate(topic, data)
+	message, err := c.Gossip.ValidateMessage(topic, data)
 	if err == nil {
 		c.Environment.Publish(topic, data)
 		c.finishAccepted(topic, &message)
@@ -105,7 +105,7 @@ func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 	}
 	needsGossip := block.Header.Position.GetNumber() <= 1
 	if isPusher {
-		needsGossip = c.Pusher.push(block)
+		needsGossip = c.Pusher.pushSegment(block)
 	}
 	if needsGossip {
 		_ = c.gossipBlock(block) // Another node of the signer may have gossiped it first.
@@ -151,7 +151,7 @@ func (c *Core) ImportAccepted(block *types.Block) {
 	if c.Chain.Failures.IsFailedOrDescendant(block.Root) || c.Chain.States.RequiresDeepReplay(&block.Header) {
 		return
 	}
-	err := c.Chain.Import(block)
+	err := c.Chain.ImportBlock(block)
 	if err != nil {
 		c.Chain.Logger.Debug("a gossiped block was not imported", "position", block.Header.Position, "error", err)
 	}

@@ -128,7 +128,7 @@ func (s *Signer) confirmBlock(partial *partialBlock) (verdict uint8) {
 		return wire.VerdictCannotTell
 	}
 	if err == nil {
-		err = c.Chain.Proposals.Confirm(partial.block)
+		err = c.Chain.Proposals.ConfirmBlock(partial.block)
 	}
 	switch code := rule.GetCode(err); {
 	case err == nil:

@@ -25,7 +25,7 @@ func extendWithTransfers(network *fixture.Network, parent *fixture.Node, slotCou
 			proposal.Transfers = append(proposal.Transfers, *latest[sender])
 		}
 		if index%segmentCount == 0 {
-			parent = network.Propose(parent, parent.Header.GetSlot()+1, proposal)
+			parent = network.ProposeBlock(parent, parent.Header.GetSlot()+1, proposal)
 		} else {
 			parent = network.ProposeAt(parent, parent.Header.Position.GetSuccessor(), proposal)
 		}
@@ -57,9 +57,9 @@ func TestJoinerRefusesAWrongSignatureAmongFinalSegments(t *testing.T) {
 	}
 	joiner := newTestNode(t, network, chain.Options{}, nil, faulty, correct)
 	joiner.runSlots(1)
-	joiner.check(t, syncer.Ready, blocks[len(blocks)-1])
+	joiner.checkStateAndHead(t, syncer.Ready, blocks[len(blocks)-1])
 	stored, err := joiner.Chain.Store.ReadBlock(joiner.Chain.Store.GetEntry(first.Root))
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	if stored.Signature != first.Signature || !slices.Equal(joiner.banned, []types.EdKey{{0}}) {
 		t.Fatalf("has_right_signature=%t with %d bans, expected true and a ban of the faulty server", stored.Signature == first.Signature, len(joiner.banned))
 	}
@@ -71,7 +71,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	config := fixture.NewConfig()
 	config.SlotDurationMs, config.SlotsPerEpoch, config.SlotsPerCheckpoint, config.MaxTransfersPerBlock = 6000, 32, 32, 10_000
 	network := fixture.NewNetworkOf(b, config, fixture.Shape{MemberCount: 8, GroupCount: 16, AccountCount: 100_000, Version: 3, SegmentIntervalMs: 375})
-	blocks := network.Extend(network.Genesis, 32, true)
+	blocks := network.ExtendChain(network.Genesis, 32, true)
 	blocks = append(blocks, extendWithTransfers(network, blocks[31], 30, 16, 125)...)
 	server := newFinalizedServer(b, network, blocks)
 	for name, known := range map[string][]*fixture.Node{"join": nil, "outage": blocks[:32]} {
@@ -80,10 +80,10 @@ func BenchmarkCatchUp(b *testing.B) {
 				b.StopTimer()
 				n := &testNode{network: network, peers: []*testNode{server}}
 				n.Core = New(Options{Chain: network.OpenChainIn(b, vfs.Default, b.TempDir(), chain.Options{StartJob: func(job func()) { go job() }}), Environment: n})
-				fixture.Import(b, n.Chain, known...)
+				fixture.ImportBlocks(b, n.Chain, known...)
 				b.StartTimer()
 				n.runSlots(1)
-				n.check(b, syncer.Ready, blocks[len(blocks)-1])
+				n.checkStateAndHead(b, syncer.Ready, blocks[len(blocks)-1])
 			}
 		})
 	}

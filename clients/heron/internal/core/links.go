@@ -61,9 +61,9 @@ type link struct {
 	probeRoundTrip time.Duration
 }
 
-// Open adds a link, or changes the collector period of one that is open.
-func (s *LinkSet) Open(origin grid.Origin, collectorPeriod uint64) {
-	s.core.Votes.Access(func(pool *grid.Pool) { pool.OpenLink(origin, collectorPeriod) })
+// OpenLink adds a link, or changes the collector period of one that is open.
+func (s *LinkSet) OpenLink(origin grid.Origin, collectorPeriod uint64) {
+	s.core.Votes.AccessPool(func(pool *grid.Pool) { pool.OpenLink(origin, collectorPeriod) })
 	if s.isStarting.Load() {
 		defer s.core.Signals.Jobs.Notify()
 	}
@@ -72,14 +72,14 @@ func (s *LinkSet) Open(origin grid.Origin, collectorPeriod uint64) {
 	if s.members[origin.Member] == nil {
 		s.members[origin.Member] = new(linkedMember)
 	}
-	if member := s.members[origin.Member]; s.find(origin) == nil {
+	if member := s.members[origin.Member]; s.findLink(origin) == nil {
 		member.links = append(member.links, &link{key: origin.Key})
 	}
 }
 
-// Close removes a link.
-func (s *LinkSet) Close(origin grid.Origin) {
-	s.core.Votes.Access(func(pool *grid.Pool) { pool.CloseLink(origin.Key) })
+// CloseLink removes a link.
+func (s *LinkSet) CloseLink(origin grid.Origin) {
+	s.core.Votes.AccessPool(func(pool *grid.Pool) { pool.CloseLink(origin.Key) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if member := s.members[origin.Member]; member != nil {
@@ -108,7 +108,7 @@ func (s *LinkSet) hasOnlyOutboundLinks() bool {
 	return s.isUnreachable.Load() && len(s.listLinks(func(member uint64) bool { return member != s.core.Member })) > 0
 }
 
-func (s *LinkSet) find(origin grid.Origin) *link {
+func (s *LinkSet) findLink(origin grid.Origin) *link {
 	if member := s.members[origin.Member]; member != nil {
 		if index := slices.IndexFunc(member.links, func(l *link) bool { return l.key == origin.Key }); index >= 0 {
 			return member.links[index]
@@ -122,7 +122,7 @@ func (s *LinkSet) find(origin grid.Origin) *link {
 func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *types.Block, err error) {
 	votes := s.core.Votes
 	if wire.IsGridKind(frame.Kind) {
-		votes.Access(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
+		votes.AccessPool(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
 		return nil, err
 	}
 	// A ping is timed, so it does not wait for the grid's lock, under which pairings run.
@@ -133,7 +133,7 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 		err = wire.DecodeOrReject(frame.Payload, func(pong *wire.Ping) error { return s.recordPong(origin, pong) })
 	}
 	var countErr error
-	votes.Access(func(pool *grid.Pool) { countErr = pool.CountFrame(origin.Key) })
+	votes.AccessPool(func(pool *grid.Pool) { countErr = pool.CountFrame(origin.Key) })
 	if countErr != nil {
 		return nil, countErr
 	}
@@ -144,7 +144,7 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 		err = wire.DecodeOrReject(frame.Payload, func(clocks *wire.GroupClocks) error { return s.recordClocks(origin, clocks) })
 	}
 	if errors.Is(err, rule.ErrReject) {
-		votes.Access(func(pool *grid.Pool) { pool.BanIfViolation(origin, err) })
+		votes.AccessPool(func(pool *grid.Pool) { pool.BanIfViolation(origin, err) })
 	}
 	return pushed, err
 }
@@ -173,7 +173,7 @@ func (s *LinkSet) pushBlock(block *types.Block) (hasReachedAll bool) {
 	}
 	s.trackPush(block.Root, push, recipients)
 	s.mutex.Unlock()
-	s.send(slices.Concat(keysByRank[0], s.listOwnLinks(), keysByRank[1]), push)
+	s.sendFrame(slices.Concat(keysByRank[0], s.listOwnLinks(), keysByRank[1]), push)
 	return hasReachedAll
 }
 
@@ -194,7 +194,7 @@ func (s *LinkSet) listLinks(isSelected func(member uint64) bool) (keys []types.E
 	return keys
 }
 
-func (s *LinkSet) send(keys []types.EdKey, frame wire.Frame) {
+func (s *LinkSet) sendFrame(keys []types.EdKey, frame wire.Frame) {
 	for _, key := range keys {
 		s.core.Environment.SendOnLink(key, frame)
 	}
@@ -221,7 +221,7 @@ func (s *LinkSet) handlePush(origin grid.Origin, frame wire.Frame) (*types.Block
 		return nil, err
 	}
 	if origin.Member != c.Member {
-		s.send(s.listOwnLinks(), frame)
+		s.sendFrame(s.listOwnLinks(), frame)
 	}
 	return message.Block, nil
 }
@@ -230,7 +230,7 @@ func (s *LinkSet) handlePush(origin grid.Origin, frame wire.Frame) (*types.Block
 func (s *LinkSet) relayOrphan(block *types.Block) {
 	message, err := s.core.Gossip.ValidateBlock(gossip.TopicPush, block)
 	if err == nil {
-		s.send(s.listOwnLinks(), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+		s.sendFrame(s.listOwnLinks(), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
 		s.core.finishAccepted(gossip.TopicPush, &message)
 	}
 }

@@ -35,7 +35,7 @@ func (p *Participation) CountAbsentByMember() map[uint64]int {
 func (v *VoteService) GetParticipation() *Participation {
 	head := v.core.Chain.GetView().HeadState
 	p := &Participation{Members: head.Core.Members}
-	v.Access(func(pool *grid.Pool) { p.AbsentGroups = pool.ListAbsentGroups(head.Committee) })
+	v.AccessPool(func(pool *grid.Pool) { p.AbsentGroups = pool.ListAbsentGroups(head.Committee) })
 	p.AbsentStake, p.TotalStake = p.sumStakes(head.Core.Sets.Active)
 	pendingAbsentStake, pendingTotalStake := p.sumStakes(head.Core.Sets.Pending)
 	// The shares are compared by their 128-bit cross products.

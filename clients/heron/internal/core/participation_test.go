@@ -22,7 +22,7 @@ func TestParticipationReportsTheWeakerSet(t *testing.T) {
 		for _, index := range signerIndices {
 			signers.Set(index)
 		}
-		n.Votes.Access(func(pool *grid.Pool) { pool.ObserveSigners(head.Committee, signers, 1) })
+		n.Votes.AccessPool(func(pool *grid.Pool) { pool.ObserveSigners(head.Committee, signers, 1) })
 		actual := n.Votes.GetParticipation()
 		isListed := slices.EqualFunc(actual.AbsentGroups, expectedGroupIDs, func(entry types.SetEntry, groupID uint64) bool { return entry.GroupID == groupID })
 		if !isListed || actual.AbsentStake != expectedAbsentStake || actual.TotalStake != expectedTotalStake {

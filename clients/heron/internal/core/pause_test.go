@@ -14,25 +14,25 @@ func TestStatusBufferedDuringAPauseDoesNotEndSyncing(t *testing.T) {
 	for name, isTickFirst := range map[string]bool{"tick first": true, "status first": false} {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-			blocks := network.Extend(network.Genesis, 3, true)
+			blocks := network.ExtendChain(network.Genesis, 3, true)
 			network.Clock.Advance(network.Rules.Config.Slots(3))
 			peer := newTestNode(t, network, chain.Options{}, blocks)
 			n := newTestNode(t, network, chain.Options{}, blocks, peer)
 			n.Chain.Store.MarkSynced()
 			n.runSlots(1)
-			n.check(t, syncer.Syncing, blocks[2])
+			n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 
 			bufferedStatus := peer.BuildStatus()
-			newBlocks := network.Extend(blocks[2], 8, true) // The clock advances by 5 slots.
-			fixture.Import(t, peer.Chain, newBlocks...)
+			newBlocks := network.ExtendChain(blocks[2], 8, true) // The clock advances by 5 slots.
+			fixture.ImportBlocks(t, peer.Chain, newBlocks...)
 			if isTickFirst {
 				n.Sync.Tick()
 			}
 			n.Sync.RecordStatus(syncer.Peer{}, bufferedStatus)
 			n.runTasks()
-			n.check(t, syncer.Syncing, blocks[2])
+			n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 			n.runSlots(2)
-			n.check(t, syncer.Ready, newBlocks[7])
+			n.checkStateAndHead(t, syncer.Ready, newBlocks[7])
 		})
 	}
 }
@@ -49,7 +49,7 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-			blocks := network.Extend(network.Genesis, 6, true)
+			blocks := network.ExtendChain(network.Genesis, 6, true)
 			n := newTestNode(t, network, chain.Options{}, blocks[:3], newTestNode(t, network, chain.Options{}, blocks[:3]))
 			attachSigner(t, n, 0, 0)
 			n.Chain.Store.MarkSynced()
@@ -70,7 +70,7 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 			}
 			n.Sync.CompleteTask(task, syncer.Result{})
 			n.runTasks()
-			n.check(t, test.expectedState, blocks[2])
+			n.checkStateAndHead(t, test.expectedState, blocks[2])
 		})
 	}
 }
@@ -78,22 +78,22 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 // SYNC-ROUND-4: a peer stays live across a clock step, but only its next status completes a round.
 func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 3, true)
 	network.Clock.Advance(network.Rules.Config.Slots(5))
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 	n.Sync.RecordStatus(syncer.Peer{}, n.peers[0].BuildStatus())
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 	n.runTasks()
-	n.check(t, syncer.Syncing, blocks[2])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[2])
+	n.checkStateAndHead(t, syncer.Ready, blocks[2])
 }
 
 // SYNC-ROUND-4: a backward step makes an old head recent. Whichever clock read of a round it
 // precedes, that round does not record that the node has been synced.
 func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 3, true)
 	for stepIndex := 0; ; stepIndex++ {
 		network.Clock.Advance(network.Rules.Config.Slots(5))
 		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
@@ -118,7 +118,7 @@ func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 // SYNC-ROUND-4: a pause during MarkSynced prevents the transition to ready.
 func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 3, true)
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 	attachSigner(t, n, 0, 0)
 	hasPaused, stateChange := false, n.Signals.State.Next()
@@ -129,10 +129,10 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 		}
 	}}
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[2])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 	if !hasPaused || n.Signals.State.Next() != stateChange {
 		t.Fatalf("hasPaused=%t, expected true and no change of the state", hasPaused)
 	}
 	n.runSlots(2)
-	n.check(t, syncer.Ready, blocks[2])
+	n.checkStateAndHead(t, syncer.Ready, blocks[2])
 }

@@ -17,7 +17,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 	for _, phase := range []string{"header", "backfill"} {
 		t.Run(phase, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-			blocks := network.Extend(network.Genesis, 21, true)
+			blocks := network.ExtendChain(network.Genesis, 21, true)
 			archive := newTestNode(t, network, chain.Options{}, blocks)
 			pruned := newTestNode(t, network, chain.Options{}, nil, archive)
 			pruned.runSlots(1)
@@ -37,22 +37,22 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			}
 			for range 12 {
 				n.runSlots(2)
-				n.backfill()
+				n.runBackfill()
 			}
 			log := output.String()
 			if requestCount != 2 || strings.Count(log, "no peer has the pinned block") != 1 ||
 				!strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluding") {
 				t.Fatalf("request count=%d with log=%q, expected 2 with one error about the pin and no exclusion", requestCount, log)
 			}
-			blocks = network.Extend(blocks[20], 14, true)
-			fixture.Import(t, archive.Chain, blocks...)
+			blocks = network.ExtendChain(blocks[20], 14, true)
+			fixture.ImportBlocks(t, archive.Chain, blocks...)
 			n.peers = append(n.peers, archive)
 			n.runSlots(1)
 			for attempt := range 8 {
 				n.Fetcher.RunBackfill(t.Context(), attempt)
 			}
 			n.runSlots(2)
-			n.check(t, syncer.Ready, blocks[13])
+			n.checkStateAndHead(t, syncer.Ready, blocks[13])
 		})
 	}
 }

@@ -93,13 +93,13 @@ func (s *LinkSet) SendPings() {
 		keys = append(keys, l.key)
 	}
 	s.mutex.Unlock()
-	s.send(keys, wire.NewFrame(wire.KindPing, ping))
+	s.sendFrame(keys, wire.NewFrame(wire.KindPing, ping))
 }
 
 func (s *LinkSet) answerPing(origin grid.Origin, ping *wire.Ping) error {
 	answerLimit := basePingAnswersPerSlot + pingAnswersPerSegment*s.core.Chain.GetSegmentLimit()
 	s.mutex.Lock()
-	l := s.find(origin)
+	l := s.findLink(origin)
 	isAdmitted := l != nil && l.answers.Increment(s.core.Chain.GetClockSlot()) <= answerLimit
 	s.mutex.Unlock()
 	if !isAdmitted {
@@ -112,7 +112,7 @@ func (s *LinkSet) answerPing(origin grid.Origin, ping *wire.Ping) error {
 func (s *LinkSet) recordPong(origin grid.Origin, pong *wire.Ping) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	l := s.find(origin)
+	l := s.findLink(origin)
 	if l != nil && origin.Member != s.core.Member {
 		isProbeAnswer := s.recordProbeAnswer(l, pong.Sequence)
 		if isProbeAnswer {

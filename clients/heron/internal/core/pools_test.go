@@ -16,13 +16,13 @@ func TestOperationWithNewApprovalsReplacesItsInvalidCopy(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
 	n := newTestNode(t, network, chain.Options{}, nil)
 	operation := types.Operation{Kind: types.KindRevokeCredential, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RevokeCredential{Serial: 1})}
-	fixture.Check(t, n.Gossip.Operations.Add(network.SignOperation(operation, "member", 1)))
+	fixture.CheckError(t, n.Gossip.Operations.Add(network.SignOperation(operation, "member", 1)))
 	rotation := types.Operation{Kind: types.KindRotateMemberKey, ExpirySlot: 9,
 		Payload: ssz.Marshal(&types.RotateMemberKey{Member: 1, PublicKey: network.GetPublicKey("rotated", 1)})}
-	fixture.Import(t, n.Chain, network.Propose(network.Genesis, 1,
+	fixture.ImportBlocks(t, n.Chain, network.ProposeBlock(network.Genesis, 1,
 		transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(rotation, "member", 0, 1)}}))
 	resigned := network.SignOperation(operation, "rotated", 1)
-	fixture.Check(t, n.Gossip.Operations.Add(resigned))
+	fixture.CheckError(t, n.Gossip.Operations.Add(resigned))
 	if pooled := n.Gossip.Operations.List(2); !slices.Equal(pooled, []*types.SignedOperation{resigned}) {
 		t.Fatalf("%d operations are pooled, expected only the copy with the new approval", len(pooled))
 	}
@@ -30,10 +30,10 @@ func TestOperationWithNewApprovalsReplacesItsInvalidCopy(t *testing.T) {
 
 func TestEvidenceInAnUnfinalizedBlockIsPooledOnImportAndAtStartUp(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-	first := network.Propose(network.Genesis, 1, transition.Proposal{})
-	second := network.Propose(network.Genesis, 1, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
+	first := network.ProposeBlock(network.Genesis, 1, transition.Proposal{})
+	second := network.ProposeBlock(network.Genesis, 1, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
 	evidence := []types.BlockEvidence{{First: first.GetSignedHeader(), Second: second.GetSignedHeader()}}
-	n := newTestNode(t, network, chain.Options{}, []*fixture.Node{network.Propose(network.Genesis, 2, transition.Proposal{BlockEvidence: evidence})})
+	n := newTestNode(t, network, chain.Options{}, []*fixture.Node{network.ProposeBlock(network.Genesis, 2, transition.Proposal{BlockEvidence: evidence})})
 	for name, validator := range map[string]*gossip.Validator{"import": n.Gossip, "start-up": gossip.NewValidator(n.Chain)} {
 		var proposal transition.Proposal
 		validator.Evidence.AddTo(&proposal)

@@ -42,7 +42,7 @@ func (s *LinkSet) probeLinks(block *types.Block) {
 	added := &probe{sequence: s.pingSequence, root: block.Root, sentAt: c.Chain.Clock.Monotonic(), missingCount: (len(keys) + 1) / 2}
 	s.probes = append(slices.Delete(s.probes, 0, max(0, len(s.probes)+1-maxProbes)), added)
 	s.mutex.Unlock()
-	s.send(keys, wire.NewFrame(wire.KindPing, &wire.Ping{Sequence: added.sequence}))
+	s.sendFrame(keys, wire.NewFrame(wire.KindPing, &wire.Ping{Sequence: added.sequence}))
 }
 
 // recordProbeAnswer reports whether sequence is that of a probe that l had not answered. The caller holds s.mutex.
@@ -106,7 +106,7 @@ func (s *LinkSet) RepairPushes() (wait time.Duration) {
 	}
 	s.mutex.Unlock()
 	for _, r := range repairs {
-		s.send(r.keys, r.push)
+		s.sendFrame(r.keys, r.push)
 	}
 	return wait
 }

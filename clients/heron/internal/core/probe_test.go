@@ -14,16 +14,16 @@ func TestPushFollowsTheProbesAndIsRepairedOnce(t *testing.T) {
 	s := newStreamTest(t, 16)
 	for member := range byte(3) {
 		for index := range byte(3) {
-			s.Links.Open(newOrigin(member+1, index), 1)
+			s.Links.OpenLink(newOrigin(member+1, index), 1)
 		}
 	}
 	s.Links.SetSelected(map[types.EdKey]bool{{12}: true})
 	var ping []byte
 	answer := func(delay time.Duration, keyBytes ...byte) {
-		s.advance(delay)
+		s.advanceClock(delay)
 		for _, keyByte := range keyBytes {
 			_, err := s.Links.HandleFrame(newOrigin(keyByte/10, keyByte%10), wire.Frame{Kind: wire.KindPong, Payload: ping})
-			fixture.Check(t, err)
+			fixture.CheckError(t, err)
 		}
 	}
 	checkRepairs := func(expectedWait time.Duration, expectedKeys ...byte) {
@@ -33,17 +33,17 @@ func TestPushFollowsTheProbesAndIsRepairedOnce(t *testing.T) {
 	}
 	parent, transfers := s.first, s.network.MakeTransfers(1, nil, 2, 5)
 	build := func(transfer types.SignedTransfer) {
-		s.certify(parent)
-		s.submit(transfer)
+		s.certifyBlock(parent)
+		s.submitTransfers(transfer)
 		s.linkFrames = nil
 		s.takeProposal(s.requestSegment(parent, 0, 1000))
-		ping, parent = s.linkFrames[0].Payload, s.network.Continue(parent, transfer)
+		ping, parent = s.linkFrames[0].Payload, s.network.ContinueSlot(parent, transfer)
 		checkEqual(t, "probed links", s.takeLinkKeys(wire.KindPing), 10, 11, 12, 20, 21, 22, 30, 31, 32)
 	}
 	publish := func() {
 		parent.Block = s.signer.findKeptBlock(*s.signer.builtRoot.Load())
 		parent.Block = parent.WithSignature(fixture.SignAsGroup(parent.Header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(parent.Root)))
-		s.signer.submit(wire.KindPublishHeader, new(parent.GetSignedHeader())).Run()
+		s.signer.submitFrame(wire.KindPublishHeader, new(parent.GetSignedHeader())).Run()
 	}
 
 	build(transfers[0])

@@ -46,8 +46,8 @@ func (p *Pusher) getCertificateTimeout() time.Duration {
 	return max(interval, p.initialRound*3/2)
 }
 
-// push sends block on the links, and reports whether it has to be gossiped now.
-func (p *Pusher) push(block *types.Block) (needsGossip bool) {
+// pushSegment sends block on the links, and reports whether it has to be gossiped now.
+func (p *Pusher) pushSegment(block *types.Block) (needsGossip bool) {
 	c := p.core
 	hasReachedAll, timeout := c.Links.pushBlock(block), p.getCertificateTimeout()
 	p.mutex.Lock()

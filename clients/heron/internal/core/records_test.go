@@ -13,7 +13,7 @@ import (
 // SYNC-BACKFILL-2: the joiner's only peer at first answers record_at with invalid_request.
 func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 75, true)
+	blocks := network.ExtendChain(network.Genesis, 75, true)
 	server, older := newTestNode(t, network, chain.Options{}, blocks), new(testNode)
 	refusalCount := 0
 	older.Core, older.onRequest = server.Core, func(kind byte, payload []byte) []byte {
@@ -25,11 +25,11 @@ func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 	}
 	n := newTestNode(t, network, chain.Options{}, nil, older)
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[74])
-	n.backfill()
+	n.checkStateAndHead(t, syncer.Ready, blocks[74])
+	n.runBackfill()
 	n.peers = append(n.peers, server)
 	n.runSlots(1)
-	n.backfill()
+	n.runBackfill()
 	for _, block := range blocks[:73] {
 		if slot := n.Chain.Store.FindRecord(block.Header.Position).SourceHeader.Position; slot.GetSlot() > block.Header.GetSlot()+64 {
 			t.Fatalf("the record for slot=%d has source slot=%d, expected at most 64 slots later", block.Header.Position, slot)
@@ -43,7 +43,7 @@ func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 // SYNC-BACKFILL-2 step 4: at first one peer lacks record_at, and the other has no old record.
 func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 75, true)
+	blocks := network.ExtendChain(network.Genesis, 75, true)
 	older := newTestNode(t, network, chain.Options{}, blocks)
 	joiner := &testNode{Core: older.Core}
 	n := newTestNode(t, network, chain.Options{}, nil, older, joiner)
@@ -51,12 +51,12 @@ func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
 	for n.Chain.GetView().Earliest.Header.GetSlot() > 0 && n.Fetcher.RunBackfill(t.Context(), 0) {
 	}
 	older.requestError, joiner.requestError = newInvalidRequestError("unknown kind"), wire.ErrUnavailable
-	n.backfill()
+	n.runBackfill()
 	older.requestError = nil
 	n.Sync.RemovePeer(types.EdKey{0})
 	for elapsedSlots := 1; elapsedSlots <= 16; elapsedSlots++ {
 		n.runSlots(2)
-		n.backfill()
+		n.runBackfill()
 		if slot := n.Chain.Store.FindRecord(types.NewPlainPosition(1)).SourceHeader.Position; (slot.GetSlot() == 1) != (elapsedSlots == 16) {
 			t.Fatalf("the first record has source slot=%d after %d slots, expected 1 after 16 slots and no sooner", slot, elapsedSlots)
 		}

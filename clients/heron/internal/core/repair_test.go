@@ -27,19 +27,19 @@ const firstBlockFilePath = "/node/blocks/000000000000"
 
 func zeroFirstBlock(t *testing.T, database *store.Store) {
 	file, err := database.FS.OpenReadWrite(firstBlockFilePath, vfs.WriteCategoryUnspecified)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	_, err = file.WriteAt(make([]byte, database.GetCanonical(types.NewPlainPosition(1)).Length), 0)
-	fixture.Check(t, errors.Join(err, file.Close()))
+	fixture.CheckError(t, errors.Join(err, file.Close()))
 }
 
 func flipBit(t *testing.T, fileSystem vfs.FS, path string, offset int64) {
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	var data [1]byte
 	_, err = file.ReadAt(data[:], offset)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	_, err = file.WriteAt([]byte{data[0] ^ 1}, offset)
-	fixture.Check(t, errors.Join(err, file.Close()))
+	fixture.CheckError(t, errors.Join(err, file.Close()))
 }
 
 // injectErrors makes operations of kind on the first block file fail with errno if they start below endOffset.
@@ -78,7 +78,7 @@ func (n *testNode) runRepairs(t *testing.T, slotCount int) (fatalError any) {
 	for range slotCount {
 		n.runSlots(2)
 		n.Fetcher.RepairBlocks(t.Context(), 0)
-		n.backfill()
+		n.runBackfill()
 	}
 	return nil
 }
@@ -86,7 +86,7 @@ func (n *testNode) runRepairs(t *testing.T, slotCount int) (fatalError any) {
 func TestDamagedFinalizedBlockIsFetchedAgain(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 1, 5)
-	blocks := network.Extend(network.Genesis, 5, true, transfers...)
+	blocks := network.ExtendChain(network.Genesis, 5, true, transfers...)
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 	n.runSlots(1)
 	database, ids := n.Chain.Store, []types.TransferID{fixture.GetID(&transfers[0])}
@@ -116,7 +116,7 @@ func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-			blocks := network.Extend(network.Genesis, 21, true)
+			blocks := network.ExtendChain(network.Genesis, 21, true)
 			n := newTestNode(t, network, chain.Options{}, blocks)
 			if test.hasPeer {
 				n.peers = []*testNode{newTestNode(t, network, chain.Options{}, blocks)}
@@ -145,7 +145,7 @@ func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 2, 5)
-	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true, transfers...))
+	n := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true, transfers...))
 	database, ids := n.Chain.Store, []types.TransferID{fixture.GetID(&transfers[0]), fixture.GetID(&transfers[1])}
 	lastResultOffset := int64(database.GetCanonical(types.NewPlainPosition(1)).Length - 1)
 	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset)
@@ -160,7 +160,7 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 		t.Errorf("the first record has source slot=%d, expected 1", slot)
 	}
 	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset) // The operator restores the file.
-	n.backfill()
+	n.runBackfill()
 	if status := n.Pool.GetStatuses(ids, nil)[1]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 		t.Errorf("status=%+v with the restored file, expected a finalized one and no gap", status)
 	}
@@ -168,9 +168,9 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 
 func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
 	network, fileSystem := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 80, true)
+	blocks := network.ExtendChain(network.Genesis, 80, true)
 	c := network.OpenChain(t, fileSystem, chain.Options{})
-	fixture.Import(t, c, blocks...)
+	fixture.ImportBlocks(t, c, blocks...)
 	for name, test := range map[string]struct {
 		storedValue, request any
 		kind                 byte
@@ -184,25 +184,25 @@ func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
 			n := newTestNode(t, network, chain.Options{}, nil)
 			n.Chain = network.OpenChain(t, damaged, chain.Options{}) // This writes the log to a table.
 			names, err := damaged.List("/node/index")
-			fixture.Check(t, err)
+			fixture.CheckError(t, err)
 			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
 				file, err := damaged.Open("/node/index/" + name)
-				fixture.Check(t, err)
+				fixture.CheckError(t, err)
 				data, err := io.ReadAll(file)
-				fixture.Check(t, errors.Join(err, file.Close()))
+				fixture.CheckError(t, errors.Join(err, file.Close()))
 				if offset := bytes.LastIndex(data, ssz.Marshal(test.storedValue)); offset >= 0 {
 					flipBit(t, damaged, "/node/index/"+name, int64(offset))
 				}
 			}
 			n.checkUnavailable(t, test.kind, test.request)
-			fixture.Check(t, n.servePeer(t, wire.RequestRecordAt, &wire.RecordAtRequest{Position: types.NewPlainPosition(60)}))
+			fixture.CheckError(t, n.servePeer(t, wire.RequestRecordAt, &wire.RecordAtRequest{Position: types.NewPlainPosition(60)}))
 		})
 	}
 }
 
 func TestUnreadableSnapshotThatAPeerRequestsStaysAndCausesNoExit(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
-	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true))
+	n := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true))
 	database, intact := n.Chain.Store, n.Chain.Store.FS
 	database.FS = errorfs.Wrap(intact, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
@@ -213,13 +213,13 @@ func TestUnreadableSnapshotThatAPeerRequestsStaysAndCausesNoExit(t *testing.T) {
 	request := &wire.ChunksRequest{StateRoot: database.GetCanonical(types.NewPlainPosition(8)).Header.StateRoot, Indices: []uint64{0}}
 	n.checkUnavailable(t, wire.RequestChunks, request)
 	database.FS = intact
-	fixture.Check(t, n.servePeer(t, wire.RequestChunks, request))
+	fixture.CheckError(t, n.servePeer(t, wire.RequestChunks, request))
 }
 
 func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 1, 5)
-	blocks := network.Extend(network.Genesis, 21, true, transfers...)
+	blocks := network.ExtendChain(network.Genesis, 21, true, transfers...)
 	n, ids := newTestNode(t, network, chain.Options{}, blocks), []types.TransferID{fixture.GetID(&transfers[0])}
 	n.runSlots(1)
 	zeroFirstBlock(t, n.Chain.Store)
@@ -228,16 +228,16 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 		t.Fatal(fatalError)
 	}
 	reopened, err := chain.Open(n.Chain.Options, nil)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	for _, c := range []*chain.Chain{n.Chain, reopened} {
 		if slot := c.GetView().Earliest.Header.Position; slot.GetSlot() != 2 || !c.Store.IsBlockUnavailable(blocks[0].Root) {
 			t.Fatalf("earliest slot=%d, expected 2 and a gap at slot=1", slot)
 		}
 	}
-	blocks = append(blocks, network.Extend(blocks[20], 12, true)...)
+	blocks = append(blocks, network.ExtendChain(blocks[20], 12, true)...)
 	n.peers = []*testNode{newTestNode(t, network, chain.Options{}, blocks)}
 	n.runSlots(2)
-	n.backfill()
+	n.runBackfill()
 	if status := n.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 		t.Fatalf("status=%+v after the backfill, expected a finalized one and no gap", status)
 	}
@@ -246,7 +246,7 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 // The directory may hold acknowledged transfers, and the last copy of other blocks.
 func TestRestartWithADamagedFinalizedBlockWarnsOfLostTransfers(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	c := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true)).Chain
+	c := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true)).Chain
 	flipBit(t, c.Store.FS, firstBlockFilePath, int64(c.Store.GetCanonical(types.NewPlainPosition(17)).Offset))
 	_, err := chain.Open(c.Options, nil)
 	for _, expected := range []string{"position=17", "move the directory away", "resubmit"} {

@@ -28,32 +28,32 @@ func (n *testNode) checkEarliestSlot(t *testing.T, expectedSlot uint64) {
 func TestRetentionIsTheSameWithAnyClockAndAcrossARestart(t *testing.T) {
 	for _, offsetSlots := range []int{0, 20, 100_000} {
 		network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
-		blocks := network.Extend(network.Genesis, 70, true)
+		blocks := network.ExtendChain(network.Genesis, 70, true)
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(50)
 		c := network.OpenChain(t, fs, retaining)
-		fixture.Import(t, c, blocks[:50]...)
+		fixture.ImportBlocks(t, c, blocks[:50]...)
 		c.Store.Sync()
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(int64(70 + offsetSlots))
 		n := new(testNode)
 		n.Core = New(Options{Chain: network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), retaining), Environment: n})
 		// The proof in block 50 is of epoch 6. Epoch 3's first proof has the source 23, in epoch 2.
 		n.checkEarliestSlot(t, 16)
-		fixture.Import(t, n.Chain, blocks[50:]...)
+		fixture.ImportBlocks(t, n.Chain, blocks[50:]...)
 		n.checkEarliestSlot(t, 32)
 	}
 }
 
 // buildStall returns 20 slots with finality, 100 without, and 3 with. With hasCertificate, one block in the stall is certified without a proof.
 func buildStall(network *fixture.Network, hasCertificate bool) []*fixture.Node {
-	blocks := network.Extend(network.Genesis, 20, true)
-	blocks = append(blocks, network.Extend(blocks[19], 50, false)...)
+	blocks := network.ExtendChain(network.Genesis, 20, true)
+	blocks = append(blocks, network.ExtendChain(blocks[19], 50, false)...)
 	var proposal transition.Proposal
 	if hasCertificate {
 		proposal.Certificates = []*types.Certificate{network.MakePlainCertificate(blocks[69])}
 	}
-	blocks = append(blocks, network.Propose(blocks[69], 71, proposal))
-	blocks = append(blocks, network.Extend(blocks[70], 49, false)...)
-	return append(blocks, network.Extend(blocks[119], 3, true)...)
+	blocks = append(blocks, network.ProposeBlock(blocks[69], 71, proposal))
+	blocks = append(blocks, network.ExtendChain(blocks[70], 49, false)...)
+	return append(blocks, network.ExtendChain(blocks[119], 3, true)...)
 }
 
 // Bugs 860 and 902: a node that was away gets a stall's results, and keeps them for 2 epochs with finality.
@@ -67,20 +67,20 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 			blocks := buildStall(network, test.hasCertificate)
-			blocks = append(blocks, network.Extend(blocks[122], test.laterCount, true)...)
+			blocks = append(blocks, network.ExtendChain(blocks[122], test.laterCount, true)...)
 			head, peer := blocks[len(blocks)-1], newTestNode(t, network, retaining, blocks)
 			n := newTestNode(t, network, retaining, blocks[:test.storedCount], peer)
 			n.runSlots(1)
-			n.check(t, syncer.Ready, head)
+			n.checkStateAndHead(t, syncer.Ready, head)
 			if view := n.Chain.GetView(); view.GetEarliestSlot() < 120 || !n.Chain.NeedsBackfill(view) {
 				t.Fatalf("earliest_slot=%d, expected the anchor's and a backfill", view.GetEarliestSlot())
 			}
-			n.backfill()
+			n.runBackfill()
 			n.Chain.Archive.MaintainStorage()
 			if slot := n.Chain.GetView().GetEarliestSlot(); slot > 16 {
 				t.Fatalf("earliest_slot=%d after the backfill, expected at most 16", slot)
 			}
-			fixture.Import(t, n.Chain, network.Extend(head, 153-len(blocks), true)...)
+			fixture.ImportBlocks(t, n.Chain, network.ExtendChain(head, 153-len(blocks), true)...)
 			if slot := n.Chain.GetView().GetEarliestSlot(); slot != 120 && slot != 128 { // A backfilled epoch's first record has a later source.
 				t.Fatalf("earliest_slot=%d after 2 epochs with finality, expected 120 or 128", slot)
 			}
@@ -94,7 +94,7 @@ func TestBackfillEndsAtTheRetentionLimit(t *testing.T) {
 	blocks := network.ExtendInSegments(network.Genesis, 70, 3)
 	n := newTestNode(t, network, retaining, nil, newTestNode(t, network, chain.Options{}, blocks))
 	n.runSlots(1)
-	n.backfill()
+	n.runBackfill()
 	n.Chain.Archive.MaintainStorage()
 	view := n.Chain.GetView()
 	if limit, slot := n.Chain.GetBackfillSlot(view), view.GetEarliestSlot(); limit != 40 || slot != 40 {

@@ -37,13 +37,13 @@ func (s *Signer) newSegmentJob(request *wire.SegmentRequest) *Job {
 		job.parent, job.parentState = c.Chain.Proposals.FindSegmentParent(request.ParentRoot, request.Position, s.groupID)
 	}
 	if job.parent == nil {
-		job.respond(nil)
+		job.sendResponse(nil)
 		return nil
 	}
 	maxTimeoutMs := maxSegmentTimeoutSlots * c.Config.SlotDurationMs
 	job.wait = time.Duration(min(request.WaitMs, maxTimeoutMs+1)) * time.Millisecond
 	job.deadline = c.Chain.Clock.Monotonic() + time.Duration(min(request.TimeoutMs, maxTimeoutMs))*time.Millisecond
-	return &Job{GetWait: job.getWait, Run: job.run, IsConcurrent: true}
+	return &Job{GetWait: job.getWait, Run: job.buildAndRespond, IsConcurrent: true}
 }
 
 // replaceSegmentJob ends the open request without an answer.
@@ -85,16 +85,16 @@ func (j *segmentJob) isOvertaken() bool {
 	return status.ImportingPosition.IsAfter(j.parent.Header.Position) && status.ImportingPosition.IsBefore(j.position)
 }
 
-func (j *segmentJob) run() {
+func (j *segmentJob) buildAndRespond() {
 	s := j.signer
 	var block *types.Block
 	if j.isBuildDue && s.openSegmentJob.Load() == j && s.admitRequest(j.position.GetSlot(), getBuildCounter) {
 		block = s.core.Builder.buildSegment(j.parent, j.parentState, j.position)
 	}
-	j.respond(block)
+	j.sendResponse(block)
 }
 
-func (j *segmentJob) respond(block *types.Block) {
+func (j *segmentJob) sendResponse(block *types.Block) {
 	wasOpen := j.signer.openSegmentJob.CompareAndSwap(j, nil)
 	if wasOpen {
 		j.signer.sendBuildResponse(j.position.Encode(), block)

@@ -21,7 +21,7 @@ func TestCheckpointSyncWithALongAnchorEndsInsideASlot(t *testing.T) {
 	payment := network.MakeTransfers(1, nil, 1, 5)[0]
 	payment.Transfer.Reference = types.Reference{1}
 	payment.Signature = fixture.Sign(network.GetKey("account", 1), network.Rules.Domains.Transfer, &payment.Transfer)
-	blocks := network.Extend(network.Genesis, 1, false, payment)
+	blocks := network.ExtendChain(network.Genesis, 1, false, payment)
 	blocks = append(blocks, network.ExtendInSegments(blocks[0], 24, fixture.SegmentLimit)...)
 	head, finalized := blocks[len(blocks)-1], blocks[len(blocks)-2]
 	peer := newTestNode(t, network, chain.Options{}, blocks)
@@ -32,14 +32,14 @@ func TestCheckpointSyncWithALongAnchorEndsInsideASlot(t *testing.T) {
 
 	n := newTestNode(t, network, chain.Options{}, nil, peer)
 	n.runSlots(1)
-	n.check(t, syncer.Ready, head)
+	n.checkStateAndHead(t, syncer.Ready, head)
 	view := n.Chain.GetView()
 	if view.Finalized.Root != finalized.Root || view.GetClosedSlot() != 24 || n.BuildStatus().EarliestSlot != 16 ||
 		!view.HeadState.HasReference(1, types.Reference{1}) {
 		t.Fatalf("finalized=%d with closed slot=%d and earliest_slot=%d, expected %d, 24, 16 and the payment's reference",
 			view.Finalized.Header.Position, view.GetClosedSlot(), view.GetEarliestSlot(), finalized.Header.Position)
 	}
-	n.backfill()
+	n.runBackfill()
 	if status := n.Pool.GetStatuses([]types.TransferID{fixture.GetID(&payment)}, nil)[0]; status.Stage != pool.StageFinalized {
 		t.Fatalf("status=%+v after the backfill, expected a finalized one", status)
 	}
@@ -49,7 +49,7 @@ func TestCheckpointSyncWithALongAnchorEndsInsideASlot(t *testing.T) {
 func TestAnchorIsComparedWithAFinalizedSegment(t *testing.T) {
 	network := newVersion3Network(t)
 	common := network.ExtendInSegments(network.Genesis, 2, 2)
-	finalized := network.Continue(common[3])
+	finalized := network.ContinueSlot(common[3])
 	for name, test := range map[string]struct {
 		fork       *fixture.Node
 		isAccepted bool
@@ -58,7 +58,7 @@ func TestAnchorIsComparedWithAFinalizedSegment(t *testing.T) {
 			blocks := slices.Concat(common, []*fixture.Node{finalized})
 			n := newTestNode(t, network, chain.Options{}, blocks)
 			n.Chain.AddCertificate(network.MakeBlockProof(finalized), finalized.State.Committee)
-			other := append(blocks[:slices.Index(blocks, test.fork)+1], network.Continue(test.fork, network.MakeTransfers(1, nil, 1, 5)...))
+			other := append(blocks[:slices.Index(blocks, test.fork)+1], network.ContinueSlot(test.fork, network.MakeTransfers(1, nil, 1, 5)...))
 			other = append(other, network.ExtendInSegments(other[len(other)-1], 90, 1)...)
 			n.peers = []*testNode{newTestNode(t, network, chain.Options{}, other)}
 			n.runSlots(2)
@@ -78,13 +78,13 @@ func TestBuilderAddsAnAttendanceCertificateForASlowGroup(t *testing.T) {
 	for groupID := range uint64(fixture.GroupCount) {
 		signer := attachSigner(t, n, groupID%fixture.MemberCount, groupID)
 		for _, segment := range segments[:min(groupID+1, 2)] {
-			signer.submit(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *network.MakeVote(segment.State.GetVoteData(segment.Root), groupID), IsCarrier: true})
+			signer.submitFrame(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *network.MakeVote(segment.State.GetVoteData(segment.Root), groupID), IsCarrier: true})
 		}
 	}
 	n.Votes.ApplyResults()
 	block := n.Builder.buildInitialBlock(2, segments[1].State.GetSchedule().GetProposer(network.Rules.GenesisRoot, 2))
-	postState, err := network.Rules.Apply(segments[1].Root, segments[1].State, block, transition.Options{IsUnsigned: true})
-	fixture.Check(t, err)
+	postState, err := network.Rules.ApplyBlock(segments[1].Root, segments[1].State, block, transition.Options{IsUnsigned: true})
+	fixture.CheckError(t, err)
 	if certificates := block.Body.Certificates; len(certificates) != 2 || certificates[0].GetSigners().Has(0) || postState.Core.Missed[0] != 0 {
 		t.Fatalf("the block has %d certificates and missed=%v, expected a second one that counts group 0", len(certificates), postState.Core.Missed)
 	}

@@ -57,9 +57,9 @@ type Signer struct {
 	kept []*types.Block
 }
 
-// Connect starts the connection of an authenticated signer. A signer believes its nodes, so
+// ConnectSigner starts the connection of an authenticated signer. A signer trusts its nodes, so
 // it may use only its own member's (SERVE-10).
-func (h *SignerHub) Connect(key types.EdKey, member uint64, connection SignerConnection) (*Signer, error) {
+func (h *SignerHub) ConnectSigner(key types.EdKey, member uint64, connection SignerConnection) (*Signer, error) {
 	if member != h.core.Member && !h.core.Config.IsDevelopment {
 		return nil, rule.NewError("SERVE-10", rule.CodeWrongMember, "the signer has member=%d, expected the node's %d", member, h.core.Member)
 	}
@@ -68,7 +68,7 @@ func (h *SignerHub) Connect(key types.EdKey, member uint64, connection SignerCon
 
 // Disconnect ends the connection.
 func (s *Signer) Disconnect() {
-	s.core.Votes.Access(func(pool *grid.Pool) { pool.DetachSigner(s.Origin) })
+	s.core.Votes.AccessPool(func(pool *grid.Pool) { pool.DetachSigner(s.Origin) })
 	s.core.Fence.removeSigner(s)
 	s.replaceSegmentJob(nil)
 	h := s.core.Signers
@@ -93,7 +93,7 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 	}
 	switch kind {
 	case wire.KindAttach:
-		return nil, ssz.DecodeThen(payload, s.attach)
+		return nil, ssz.DecodeThen(payload, s.attachGroup)
 	case wire.KindSubmitVote:
 		err = wire.DecodeOrReject(payload, s.submitVote)
 	case wire.KindSubmitRoute:
@@ -130,7 +130,7 @@ func decodeJob[Request any](payload []byte, newJob func(*Request) *Job) (*Job, e
 	return newJob(request), nil
 }
 
-func (s *Signer) attach(request *wire.Attach) error {
+func (s *Signer) attachGroup(request *wire.Attach) error {
 	s.groupID = request.GroupID
 	if err := s.checkGroup(); err != nil {
 		s.connection.Refuse(err)
@@ -138,7 +138,7 @@ func (s *Signer) attach(request *wire.Attach) error {
 	}
 	s.isAttached = true
 	s.core.Chain.Logger.Info("a signer attached", "group", s.groupID)
-	s.core.Votes.Access(func(pool *grid.Pool) { pool.AttachSigner(s.Origin, s.groupID) })
+	s.core.Votes.AccessPool(func(pool *grid.Pool) { pool.AttachSigner(s.Origin, s.groupID) })
 	s.core.Fence.addSigner(s)
 	h := s.core.Signers
 	h.mutex.Lock()
@@ -156,7 +156,7 @@ func (s *Signer) logDropped(messageName string, err error) {
 
 func (s *Signer) submitVote(vote *wire.SubmittedVote) error {
 	if s.core.IsReady() {
-		s.core.Votes.Access(func(pool *grid.Pool) { s.logDropped("vote", pool.SubmitVote(s.Origin, vote)) })
+		s.core.Votes.AccessPool(func(pool *grid.Pool) { s.logDropped("vote", pool.SubmitVote(s.Origin, vote)) })
 	}
 	return nil
 }

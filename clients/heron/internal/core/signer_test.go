@@ -38,26 +38,26 @@ func (s *testSigner) Send(frames ...wire.Frame) {
 func attachSigner(t testing.TB, n *testNode, member, groupID uint64) *testSigner {
 	s := &testSigner{t: t, received: map[byte][]byte{}}
 	var err error
-	s.Signer, err = n.Signers.Connect(types.EdKey{}, member, s)
-	fixture.Check(t, err)
-	s.submit(wire.KindAttach, &wire.Attach{GroupID: groupID})
+	s.Signer, err = n.Signers.ConnectSigner(types.EdKey{}, member, s)
+	fixture.CheckError(t, err)
+	s.submitFrame(wire.KindAttach, &wire.Attach{GroupID: groupID})
 	return s
 }
 
-func (s *testSigner) submit(kind byte, message any) *Job {
+func (s *testSigner) submitFrame(kind byte, message any) *Job {
 	job, err := s.HandleFrame(kind, ssz.Marshal(message))
-	fixture.Check(s.t, err)
+	fixture.CheckError(s.t, err)
 	return job
 }
 
-// call sends a request, runs its job and returns the answer, whose kind is the next.
-func call[Response any](s *testSigner, kind byte, request any) *Response {
-	if job := s.submit(kind, request); job != nil {
+// sendRequest sends a request, runs its job and returns the answer, whose kind is the next.
+func sendRequest[Response any](s *testSigner, kind byte, request any) *Response {
+	if job := s.submitFrame(kind, request); job != nil {
 		job.GetWait()
 		job.Run()
 	}
 	response, err := ssz.Decode[Response](s.received[kind+1])
-	fixture.Check(s.t, err)
+	fixture.CheckError(s.t, err)
 	return response
 }
 
@@ -81,15 +81,15 @@ func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 	if other := attachSigner(t, n, 1-signer.Origin.Member, signer.groupID); rule.GetCode(other.refusal) != rule.CodeWrongMember {
 		t.Errorf("another member's signer got refusal=%v, expected wrong_member", other.refusal)
 	}
-	farBlock, _ := network.Rules.Build(network.Genesis.Root, network.Genesis.State, types.NewPlainPosition(9), new(transition.Proposal))
+	farBlock, _ := network.Rules.BuildBlock(network.Genesis.Root, network.Genesis.State, types.NewPlainPosition(9), new(transition.Proposal))
 	farSigner := attachSigner(t, n, farBlock.Header.Proposer%fixture.MemberCount, farBlock.Header.Proposer)
-	if response := call[wire.ConfirmResponse](farSigner, wire.KindConfirmRequest,
+	if response := sendRequest[wire.ConfirmResponse](farSigner, wire.KindConfirmRequest,
 		&wire.ConfirmRequest{Proposal: wire.NewProposal(farBlock)}); response.Verdict != wire.VerdictCannotTell {
 		t.Errorf("a block of a distant slot got verdict=%d, expected cannot tell", response.Verdict)
 	}
 	for index := range maxRequestsPerSlot + 1 {
 		reconnected := attachSigner(t, n, signer.Origin.Member, signer.groupID)
-		if response := call[wire.BuildResponse](reconnected, wire.KindBuildRequest,
+		if response := sendRequest[wire.BuildResponse](reconnected, wire.KindBuildRequest,
 			&wire.BuildRequest{Slot: 1}); (len(response.Proposals) == 1) != (index < maxRequestsPerSlot) {
 			t.Errorf("connection %d got %d proposals", index, len(response.Proposals))
 		}
@@ -99,9 +99,9 @@ func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 func TestBuilderWaitsForAQueuedParent(t *testing.T) {
 	network := newVersion2Network(t, 16)
 	n, signer := startProposerNode(t, network, 2)
-	parent := network.Extend(network.Genesis, 1, false)[0]
+	parent := network.ExtendChain(network.Genesis, 1, false)[0]
 	removeFromQueue := n.Chain.Queue.Add(parent.Block)
-	job := signer.submit(wire.KindBuildRequest, &wire.BuildRequest{Slot: 2})
+	job := signer.submitFrame(wire.KindBuildRequest, &wire.BuildRequest{Slot: 2})
 	if wait := job.GetWait(); wait != n.Config.Slots(2) {
 		t.Fatalf("wait=%s, expected until the end of slot 2", wait)
 	}
@@ -120,16 +120,16 @@ func TestPreviewedPartsAreNeitherFetchedNorVerifiedAgain(t *testing.T) {
 	builder.Pool.Submit(network.MakeTransfers(1, nil, previewedCount+remainingCount, 1))
 	route := wire.Route{GroupID: builderSigner.groupID, Slot: 1, Nodes: []wire.RouteNode{{PublicKey: builder.PublicKey}}}
 	signedRoute := &wire.SignedRoute{Route: route, Signature: fixture.SignAsGroup(route.GroupID, network.Rules.Domains.Route.ComputeMessage(ssz.Root(&route)))}
-	builderSigner.submit(wire.KindSubmitRoute, signedRoute)
-	confirmerSigner.submit(wire.KindSubmitRoute, signedRoute)
+	builderSigner.submitFrame(wire.KindSubmitRoute, signedRoute)
+	confirmerSigner.submitFrame(wire.KindSubmitRoute, signedRoute)
 	network.Clock.Advance(builder.Config.Slots(1) / 2)
-	builder.Builder.Prepare()
+	builder.Builder.PrepareProposal()
 	_, err := confirmer.ValidateGossip(types.EdKey{}, gossip.TopicPreview, builder.published[gossip.TopicPreview])
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	exchangeParts(t, builder.Parts, confirmer.Parts)
 	confirmer.Previews.VerifyCompleted()
 
-	proposal := call[wire.BuildResponse](builderSigner, wire.KindBuildRequest, &wire.BuildRequest{Slot: 1}).Proposals[0]
+	proposal := sendRequest[wire.BuildResponse](builderSigner, wire.KindBuildRequest, &wire.BuildRequest{Slot: 1}).Proposals[0]
 	block := builder.Signers.FindBuiltBlock(proposal.Manifest.Block.Header.Root())
 	if unverified := confirmer.Previews.listUnverified(confirmer.Chain.GetView().HeadState, block); len(unverified) != remainingCount {
 		t.Fatalf("%d transfers are unverified, expected %d", len(unverified), remainingCount)
@@ -139,7 +139,7 @@ func TestPreviewedPartsAreNeitherFetchedNorVerifiedAgain(t *testing.T) {
 	if unverified := confirmer.Previews.listUnverified(rotated, block); len(unverified) != previewedCount+remainingCount {
 		t.Fatalf("%d transfers are unverified under a new key, expected all", len(unverified))
 	}
-	job := confirmerSigner.submit(wire.KindConfirmRequest, &wire.ConfirmRequest{Proposal: proposal, Builder: route.Nodes[0]})
+	job := confirmerSigner.submitFrame(wire.KindConfirmRequest, &wire.ConfirmRequest{Proposal: proposal, Builder: route.Nodes[0]})
 	if wait := job.GetWait(); wait <= 0 || !slices.Equal(slices.Collect(confirmer.partRequest.Parts.Indices()), []int{minPreviewParts}) {
 		t.Fatalf("wait=%s with request=%+v, expected a wait for only the last part", wait, confirmer.partRequest)
 	}
@@ -162,7 +162,7 @@ func exchangeParts(t *testing.T, server, client *broadcast.Exchange) {
 	client.Schedule()
 	server.HandleRequest(key, &client.TakeFrames(key)[0].Set)
 	for part := server.TakePart(key); part != nil; part = server.TakePart(key) {
-		fixture.Check(t, client.HandlePart(key, part))
+		fixture.CheckError(t, client.HandlePart(key, part))
 	}
 }
 
@@ -173,11 +173,11 @@ func TestReportedCertificateSurvivesAPowerLossAndSpreads(t *testing.T) {
 	n.Core = New(Options{Chain: network.OpenChain(t, fileSystem, chain.Options{}), Environment: n})
 	n.runTasks()
 	signer := attachSigner(t, n, 0, 0)
-	certified, head := network.Propose(network.Genesis, 1, transition.Proposal{}), network.Propose(network.Genesis, 2, transition.Proposal{})
-	fixture.Import(t, n.Chain, certified, head)
-	n.Signers.Update()
+	certified, head := network.ProposeBlock(network.Genesis, 1, transition.Proposal{}), network.ProposeBlock(network.Genesis, 2, transition.Proposal{})
+	fixture.ImportBlocks(t, n.Chain, certified, head)
+	n.Signers.UpdateSigners()
 	n.Chain.AddCertificate(network.MakeCertificate(certified), certified.State.Committee)
-	n.Signers.Update()
+	n.Signers.UpdateSigners()
 	if signer.received[wire.KindCertified] == nil {
 		t.Fatal("the signer got no Certified")
 	}
@@ -188,7 +188,7 @@ func TestReportedCertificateSurvivesAPowerLossAndSpreads(t *testing.T) {
 	attachSigner(t, peer, 0, 0)
 	peer.Chain.Store.MarkSynced()
 	peer.runSlots(3)
-	fixture.Check(t, peer.Sync.RecordCertificate(types.EdKey{}, n.FindStatusCertificate()))
+	fixture.CheckError(t, peer.Sync.RecordCertificate(types.EdKey{}, n.FindStatusCertificate()))
 	peer.runTasks()
 	if parent := peer.Chain.Proposals.FindParent(105); parent.Root != certified.Root {
 		t.Fatalf("the peer builds on slot=%d, expected the certified block", parent.Header.Position)

@@ -130,9 +130,9 @@ type signerUpdate struct {
 	segments       wire.SegmentStatus
 }
 
-// Update implements SERVE-1, SERVE-2, SERVE-9 and SEGMENT-STATUS-1. One goroutine calls it on each tick, after
+// UpdateSigners implements SERVE-1, SERVE-2, SERVE-9 and SEGMENT-STATUS-1. One goroutine calls it on each tick, after
 // Signals.Signers and each change of the chain or of the sync state, and after the wait that it returns, unless that is 0.
-func (h *SignerHub) Update() (wait time.Duration) {
+func (h *SignerHub) UpdateSigners() (wait time.Duration) {
 	c, signers := h.core, h.listSigners()
 	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync), isPeersAnsweredDue: map[*Signer]bool{}}
 	for _, signer := range signers { // This precedes the reading of the clocks that the signer gets (SERVE-12).

@@ -102,7 +102,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 		if err != nil {
 			return nil, err
 		}
-		chain.Initialize(database, &genesis.Config, genesisState, block)
+		chain.InitializeStore(database, &genesis.Config, genesisState, block)
 	}
 	opened, err := chain.Open(chain.Options{Rules: transition.NewRules(genesis.Config, environment.GenesisRoot),
 		Store: database, Clock: n, Logger: environment.Logger}, nil)
@@ -114,7 +114,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 	for range n.Peers { // Each may hold a slow fetch.
 		n.addCoroutine(func() {
 			for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {
-				n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
+				n.Sync.CompleteTask(task, n.Fetcher.RunTask(context.Background(), task))
 			}
 		})
 	}
@@ -168,7 +168,7 @@ func (n *simulatedNode) runLoops() {
 			job.Run()
 		}
 	}
-	n.Builder.Prepare()
+	n.Builder.PrepareProposal()
 	n.Pusher.GossipUncertified()
 	n.Links.RepairPushes()
 	if view := n.Chain.GetView(); view != n.view {
@@ -177,7 +177,7 @@ func (n *simulatedNode) runLoops() {
 
 		n.view = view
 	}
-	n.Signers.Update()
+	n.Signers.UpdateSigners()
 	duePeers, _ := n.pacer.TakeDue(n.Core, n.listPeerKeys)
 	for _, key := range duePeers {
 		n.sendStatus(n.findPeer(key))
@@ -252,7 +252,7 @@ func (n *simulatedNode) Tick() {
 		n.Pool.ReleaseFinalized()
 		n.RunSlotDuties()
 	}
-	n.Votes.Update()
+	n.Votes.RunDuties()
 	n.Links.SendPings()
 	n.Links.RelayClocks()
 	n.runLoops()
@@ -479,9 +479,9 @@ func (n *simulatedNode) HandleCertificate(peer int, encoding []byte) {
 	n.runLoops()
 }
 
-func (n *simulatedNode) HandleLinkOpened(peer int) { n.Links.Open(n.getOrigin(peer), 1) }
+func (n *simulatedNode) HandleLinkOpened(peer int) { n.Links.OpenLink(n.getOrigin(peer), 1) }
 
-func (n *simulatedNode) HandleLinkClosed(peer int) { n.Links.Close(n.getOrigin(peer)) }
+func (n *simulatedNode) HandleLinkClosed(peer int) { n.Links.CloseLink(n.getOrigin(peer)) }
 
 func (n *simulatedNode) HandleLinkFrame(peer int, frame simulation.Frame) {
 	// A violation reaches BanOrigin.
@@ -494,7 +494,7 @@ func (n *simulatedNode) HandleLinkFrame(peer int, frame simulation.Frame) {
 func (n *simulatedNode) HandleSignerConnected(connection int, credential simulation.Signer) {
 	signer := &simulatedSigner{host: n.Host, connectionID: connection}
 	var err error
-	signer.Signer, err = n.Signers.Connect(credential.PublicKey, credential.Member, signer)
+	signer.Signer, err = n.Signers.ConnectSigner(credential.PublicKey, credential.Member, signer)
 	n.failOn(err)
 	n.signers = append(n.signers, signer)
 }

@@ -34,31 +34,31 @@ func newStreamTestWithInterval(t *testing.T, blockLimit, intervalMs uint64) *str
 	config := fixture.NewConfig()
 	config.SlotDurationMs, config.MaxTransfersPerBlock = 6000, blockLimit
 	network := fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: 12, GroupCount: 12, AccountCount: 12, Version: 3, SegmentIntervalMs: intervalMs})
-	first := network.Extend(network.Genesis, 1, false)[0]
+	first := network.ExtendChain(network.Genesis, 1, false)[0]
 	s := &streamTest{testNode: newTestNode(t, network, chain.Options{}, []*fixture.Node{first}), t: t, first: first}
 	s.runTasks()
 	s.signer = attachSigner(t, s.testNode, first.Header.Proposer, first.Header.Proposer)
 	return s
 }
 
-func (s *streamTest) advance(duration time.Duration) {
+func (s *streamTest) advanceClock(duration time.Duration) {
 	s.network.Clock.Advance(duration)
 	s.Sync.Tick()
 }
 
-func (s *streamTest) certify(block *fixture.Node) {
+func (s *streamTest) certifyBlock(block *fixture.Node) {
 	s.Chain.AddCertificate(s.network.MakePlainCertificate(block), block.State.Committee)
 }
 
-func (s *streamTest) submit(transfers ...types.SignedTransfer) {
+func (s *streamTest) submitTransfers(transfers ...types.SignedTransfer) {
 	for _, status := range s.Pool.Submit(transfers) {
-		fixture.Check(s.t, status.Err)
+		fixture.CheckError(s.t, status.Err)
 	}
 }
 
 func (s *streamTest) requestSegment(parent *fixture.Node, waitMs, timeoutMs uint64) *Job {
 	request := &wire.SegmentRequest{Position: parent.Header.Position.GetSuccessor(), ParentRoot: parent.Root, WaitMs: waitMs, TimeoutMs: timeoutMs}
-	return s.signer.submit(wire.KindSegmentRequest, request)
+	return s.signer.submitFrame(wire.KindSegmentRequest, request)
 }
 
 func (s *streamTest) checkWait(job *Job, expected time.Duration) {
@@ -76,7 +76,7 @@ func takeFrame[T any](s *streamTest, kind byte) *T {
 	}
 	delete(s.signer.received, kind)
 	message, err := ssz.Decode[T](payload)
-	fixture.Check(s.t, err)
+	fixture.CheckError(s.t, err)
 	return message
 }
 
@@ -124,12 +124,12 @@ func TestSegmentWaitsForItsParentsCertificateAndATransfer(t *testing.T) {
 	s := newStreamTest(t, 16)
 	job := s.requestSegment(s.first, 200, 1000)
 	s.checkWait(job, time.Second)
-	s.advance(300 * time.Millisecond)
+	s.advanceClock(300 * time.Millisecond)
 	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: s.network.MakeTransfers(1, nil, 3, 5)})
 	s.checkWait(job, 700*time.Millisecond)
-	s.certify(s.first)
+	s.certifyBlock(s.first)
 	s.checkWait(job, 200*time.Millisecond)
-	s.advance(200 * time.Millisecond)
+	s.advanceClock(200 * time.Millisecond)
 	manifest := s.takeProposal(job)
 	if manifest == nil || manifest.TransferCount != 3 || manifest.Block.Body.GetCertificate().Data.BlockRoot != s.first.Root {
 		t.Fatalf("manifest=%+v, expected 3 transfers and the parent's certificate", manifest)
@@ -138,7 +138,7 @@ func TestSegmentWaitsForItsParentsCertificateAndATransfer(t *testing.T) {
 
 func TestSegmentRequestIsReplacedTimesOutOrIsRefused(t *testing.T) {
 	s := newStreamTest(t, 2)
-	s.certify(s.first)
+	s.certifyBlock(s.first)
 	replaced, job := s.requestSegment(s.first, 0, 500), s.requestSegment(s.first, 0, math.MaxUint64)
 	s.checkWait(replaced, 0)
 	replaced.Run()
@@ -147,12 +147,12 @@ func TestSegmentRequestIsReplacedTimesOutOrIsRefused(t *testing.T) {
 	}
 	s.checkWait(job, s.Config.Slots(2))
 	job = s.requestSegment(s.first, 0, 100)
-	s.advance(100 * time.Millisecond)
+	s.advanceClock(100 * time.Millisecond)
 	if s.takeProposal(job) != nil {
 		t.Fatal("a segment was built without a transfer")
 	}
-	full := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 2, 5)...)
-	fixture.Import(t, s.Chain, full)
+	full := s.network.ContinueSlot(s.first, s.network.MakeTransfers(1, nil, 2, 5)...)
+	fixture.ImportBlocks(t, s.Chain, full)
 	next, foreignView := s.first.Header.Position.GetSuccessor(), uint64(1)
 	for s.first.State.GetSchedule().GetBackup(s.Chain.Rules.GenesisRoot, 1+foreignView) == s.first.Header.Proposer {
 		foreignView++
@@ -165,7 +165,7 @@ func TestSegmentRequestIsReplacedTimesOutOrIsRefused(t *testing.T) {
 		"bulk parent":      {Position: next.GetSuccessor(), ParentRoot: full.Root},
 	} {
 		request.TimeoutMs = 1000
-		if s.signer.submit(wire.KindSegmentRequest, &request) != nil || s.takeProposal(nil) != nil {
+		if s.signer.submitFrame(wire.KindSegmentRequest, &request) != nil || s.takeProposal(nil) != nil {
 			t.Fatalf("%s: the request was not refused at once", name)
 		}
 	}
@@ -173,21 +173,21 @@ func TestSegmentRequestIsReplacedTimesOutOrIsRefused(t *testing.T) {
 
 func TestBulkSenderLeavesRoomInASlot(t *testing.T) {
 	s := newStreamTest(t, 1024)
-	s.certify(s.first)
-	s.submit(s.network.MakeTransfers(1, nil, 1024, 1)...)
-	s.submit(s.network.MakeTransfers(2, nil, 10, 1)...)
+	s.certifyBlock(s.first)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 1024, 1)...)
+	s.submitTransfers(s.network.MakeTransfers(2, nil, 10, 1)...)
 	counts := []uint64{s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount}
-	s.advance(5 * time.Second)
+	s.advanceClock(5 * time.Second)
 	counts = append(counts, s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)
 	checkEqual(t, "transfer counts", counts, 768, 992)
 }
 
 func TestExcessOfAFileFollowsTheTimeSinceTheParentsCertificate(t *testing.T) {
 	s := newStreamTest(t, 4096)
-	s.certify(s.first)
-	s.submit(s.network.MakeTransfers(1, nil, 4096, 1)...)
+	s.certifyBlock(s.first)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 4096, 1)...)
 	counts := []uint64{s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount}
-	s.advance(2 * s.Chain.GetSegmentInterval())
+	s.advanceClock(2 * s.Chain.GetSegmentInterval())
 	counts = append(counts, s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)
 	checkEqual(t, "transfer counts", counts, 256+1024, 256+2048)
 }
@@ -195,15 +195,15 @@ func TestExcessOfAFileFollowsTheTimeSinceTheParentsCertificate(t *testing.T) {
 func TestManifestAndPushOfALargeSegmentCompleteEachOther(t *testing.T) {
 	for _, isManifestFirst := range []bool{true, false} {
 		s := newStreamTest(t, 4096)
-		s.Links.Open(newOrigin(1, 1), 1)
-		segment := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
+		s.Links.OpenLink(newOrigin(1, 1), 1)
+		segment := s.network.ContinueSlot(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
 		steps := []func(){func() {
 			block, err := s.Links.HandleFrame(newOrigin(1, 1), wire.Frame{Kind: wire.KindPush, Payload: segment.GetEncoding()})
-			fixture.Check(t, err)
+			fixture.CheckError(t, err)
 			s.ImportAccepted(block)
 		}, func() {
 			_, err := s.ValidateGossip(types.EdKey{}, gossip.TopicManifest, ssz.Marshal(segment.BuildManifest()))
-			fixture.Check(t, err)
+			fixture.CheckError(t, err)
 		}}
 		if isManifestFirst {
 			slices.Reverse(steps)
@@ -220,11 +220,11 @@ func TestStreamingEndsWithTwoBulkSlotsOrAnOldJustification(t *testing.T) {
 	transfers, head := s.network.MakeTransfers(1, nil, 4, 1), s.first
 	var states []bool
 	for slot := 2; slot <= 6; slot++ {
-		head = s.network.Extend(head, 1, true)[0]
-		fixture.Import(t, s.Chain, head)
+		head = s.network.ExtendChain(head, 1, true)[0]
+		fixture.ImportBlocks(t, s.Chain, head)
 		for ; slot <= 3 && len(transfers) > 2*(3-slot); transfers = transfers[1:] {
-			head = s.network.Continue(head, transfers[0])
-			fixture.Import(t, s.Chain, head)
+			head = s.network.ContinueSlot(head, transfers[0])
+			fixture.ImportBlocks(t, s.Chain, head)
 		}
 		states = append(states, s.Chain.IsStreaming())
 	}
@@ -237,19 +237,19 @@ func TestStreamingEndsWithTwoBulkSlotsOrAnOldJustification(t *testing.T) {
 
 func TestInitialBlockWaitsForTheLastSegmentsCertificate(t *testing.T) {
 	s := newStreamTest(t, 16)
-	last := s.network.Continue(s.first)
-	fixture.Import(t, s.Chain, last)
-	s.advance(s.Config.Slots(1) + 100*time.Millisecond)
-	job := s.signer.submit(wire.KindBuildRequest, &wire.BuildRequest{Slot: 2})
+	last := s.network.ContinueSlot(s.first)
+	fixture.ImportBlocks(t, s.Chain, last)
+	s.advanceClock(s.Config.Slots(1) + 100*time.Millisecond)
+	job := s.signer.submitFrame(wire.KindBuildRequest, &wire.BuildRequest{Slot: 2})
 	s.checkWait(job, 400*time.Millisecond)
-	s.certify(last)
+	s.certifyBlock(last)
 	s.checkWait(job, 0)
 }
 
 func TestSegmentStatusFollowsFinalityAndAnAssembly(t *testing.T) {
 	s := newStreamTest(t, 2048)
 	update := func() *wire.SegmentStatus {
-		s.Signers.Update()
+		s.Signers.UpdateSigners()
 		return takeFrame[wire.SegmentStatus](s, wire.KindSegmentStatus)
 	}
 	if status := update(); status == nil || *status != (wire.SegmentStatus{SegmentLimit: fixture.SegmentLimit}) || update() != nil {
@@ -260,35 +260,35 @@ func TestSegmentStatusFollowsFinalityAndAnAssembly(t *testing.T) {
 	if status := update(); status == nil || status.FinalizedPosition != s.first.Header.Position {
 		t.Fatalf("status=%+v, expected the finalized position", status)
 	}
-	large := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
+	large := s.network.ContinueSlot(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
 	_, err := s.ValidateGossip(types.EdKey{}, gossip.TopicManifest, ssz.Marshal(large.BuildManifest()))
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	for index, expected := range []types.Position{large.Header.Position, large.Header.Position, large.Header.Position, {}} {
 		if status := update(); status == nil || status.ImportingPosition != expected {
 			t.Fatalf("status=%+v after %d ms, expected importing_position=%d", status, 250*index, expected)
 		}
-		s.advance(250 * time.Millisecond)
+		s.advanceClock(250 * time.Millisecond)
 	}
 }
 
 func TestBuilderPushesAndReceiverRelaysOnce(t *testing.T) {
 	s := newStreamTest(t, 16)
 	for _, origin := range []grid.Origin{newOrigin(0, 1), newOrigin(1, 1), newOrigin(1, 2), newOrigin(1, 3), newOrigin(2, 1)} {
-		s.Links.Open(origin, 1)
+		s.Links.OpenLink(origin, 1)
 	}
 	s.Links.SetSelected(map[types.EdKey]bool{newOrigin(1, 3).Key: true})
-	s.certify(s.first)
-	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	s.certifyBlock(s.first)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 1, 5)...)
 	header := s.takeProposal(s.requestSegment(s.first, 0, 100)).Block.Header
 	signature := fixture.SignAsGroup(header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(header.Root()))
-	s.signer.submit(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
+	s.signer.submitFrame(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
 	checkEqual(t, "pushed links", s.takeLinkKeys(wire.KindPush), 13, 21, 1, 11)
 
 	view := s.Chain.GetView()
 	built, err := s.Chain.Store.ReadBlock(view.Head)
-	fixture.Check(t, err)
-	foreign := s.network.Continue(&fixture.Node{Block: built, State: view.HeadState})
-	own := s.network.Continue(foreign)
+	fixture.CheckError(t, err)
+	foreign := s.network.ContinueSlot(&fixture.Node{Block: built, State: view.HeadState})
+	own := s.network.ContinueSlot(foreign)
 	push := func(origin grid.Origin, encoding []byte) (isAccepted bool) {
 		block, _ := s.Links.HandleFrame(origin, wire.Frame{Kind: wire.KindPush, Payload: encoding})
 		if block != nil {
@@ -302,13 +302,13 @@ func TestBuilderPushesAndReceiverRelaysOnce(t *testing.T) {
 	checkEqual(t, "relayed links", s.takeLinkKeys(wire.KindPush), 1)
 	checkEqual(t, "banned", s.banned, newOrigin(2, 1).Key)
 	_, err = s.ValidateGossip(types.EdKey{}, gossip.TopicBlock, own.GetEncoding())
-	fixture.Check(t, err) // A pushed block does not count on the topic.
+	fixture.CheckError(t, err) // A pushed block does not count on the topic.
 }
 
 func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 	s := newStreamTest(t, 16)
 	for member := byte(1); member < 12; member++ {
-		s.Links.Open(newOrigin(member, 0), 1)
+		s.Links.OpenLink(newOrigin(member, 0), 1)
 	}
 	const tickDuration = time.Second
 	// runSlot returns the number of pings. Member m answers after baseDelay + m ms.
@@ -319,11 +319,11 @@ func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 			pings := s.linkFrames
 			s.linkFrames, pingCount = nil, pingCount+len(pings)
 			for _, ping := range pings {
-				s.advance(startedAt + baseDelay + time.Duration(ping.key[0]/10)*time.Millisecond - s.Chain.Clock.Monotonic())
+				s.advanceClock(startedAt + baseDelay + time.Duration(ping.key[0]/10)*time.Millisecond - s.Chain.Clock.Monotonic())
 				_, err := s.Links.HandleFrame(newOrigin(ping.key[0]/10, 0), wire.Frame{Kind: wire.KindPong, Payload: ping.Payload})
-				fixture.Check(t, err)
+				fixture.CheckError(t, err)
 			}
-			s.advance(startedAt + tickDuration - s.Chain.Clock.Monotonic())
+			s.advanceClock(startedAt + tickDuration - s.Chain.Clock.Monotonic())
 		}
 		return pingCount
 	}
@@ -355,18 +355,18 @@ func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {
 	takeDue()
 	head := s.first
 	for range 2 {
-		head = s.network.Continue(head)
-		fixture.Import(t, s.Chain, head)
+		head = s.network.ContinueSlot(head)
+		fixture.ImportBlocks(t, s.Chain, head)
 		takeDue()
 	}
-	s.advance(4 * time.Second)
+	s.advanceClock(4 * time.Second)
 	takeDue()
 	takeDue()
-	head = s.network.Extend(head, 1, true)[0]
-	fixture.Import(t, s.Chain, head)
+	head = s.network.ExtendChain(head, 1, true)[0]
+	fixture.ImportBlocks(t, s.Chain, head)
 	takeDue()
-	s.advance(2 * time.Second)
-	fixture.Import(t, s.Chain, s.network.Extend(head, 1, true)...)
+	s.advanceClock(2 * time.Second)
+	fixture.ImportBlocks(t, s.Chain, s.network.ExtendChain(head, 1, true)...)
 	takeDue()
 	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2] [0]]")
 }
@@ -386,18 +386,18 @@ func TestUncertifiedSegmentsStatusGoesToRemainingPeersAfterTimeout(t *testing.T)
 		timeout := max(s.Chain.GetSegmentInterval(), initialRound*3/2)
 		checkDue(0, types.EdKey{0}, types.EdKey{1}, types.EdKey{2})
 
-		certified := s.network.Continue(s.first)
-		fixture.Import(t, s.Chain, certified)
+		certified := s.network.ContinueSlot(s.first)
+		fixture.ImportBlocks(t, s.Chain, certified)
 		checkDue(timeout, types.EdKey{1})
-		s.certify(certified)
-		s.advance(timeout)
+		s.certifyBlock(certified)
+		s.advanceClock(timeout)
 		checkDue(0)
 
-		fixture.Import(t, s.Chain, s.network.Continue(certified))
+		fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(certified))
 		checkDue(timeout, types.EdKey{2})
-		s.advance(timeout - time.Millisecond)
+		s.advanceClock(timeout - time.Millisecond)
 		checkDue(time.Millisecond)
-		s.advance(time.Millisecond)
+		s.advanceClock(time.Millisecond)
 		checkDue(0, types.EdKey{0}, types.EdKey{1})
 		checkDue(0)
 	}
@@ -408,13 +408,13 @@ func TestAnnouncedSegmentIsFetchedAfterHalfAnInterval(t *testing.T) {
 	for _, intervalMs := range []uint64{0, 100} {
 		s := newStreamTestWithInterval(t, 16, intervalMs)
 		status := s.BuildStatus()
-		status.Head = s.network.Continue(s.first).Header
+		status.Head = s.network.ContinueSlot(s.first).Header
 		s.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{1}, Member: 1}, status)
 		task, wait := s.Sync.NextTask()
 		if limit := s.Chain.GetSegmentInterval() / 2; task != nil || wait != limit {
 			t.Fatalf("task=%v and wait=%s, expected nil and %s", task, wait, limit)
 		}
-		s.advance(wait)
+		s.advanceClock(wait)
 		if task, _ = s.Sync.NextTask(); task == nil {
 			t.Fatalf("task=nil after wait=%s, expected a fetch", wait)
 		}
@@ -428,7 +428,7 @@ func (s *streamTest) addRoutes() {
 		route := wire.Route{GroupID: s.first.State.GetSchedule().GetProposer(rules.GenesisRoot, slot), Slot: slot}
 		route.Nodes = []wire.RouteNode{{PublicKey: types.EdKey{byte(slot)}}}
 		signature := fixture.SignAsGroup(route.GroupID, rules.Domains.Route.ComputeMessage(ssz.Root(&route)))
-		fixture.Check(s.t, s.Gossip.Routes.Add(&wire.SignedRoute{Route: route, Signature: signature}))
+		fixture.CheckError(s.t, s.Gossip.Routes.Add(&wire.SignedRoute{Route: route, Signature: signature}))
 	}
 }
 
@@ -448,18 +448,18 @@ func TestStreamingForwardsToTheCurrentProposerAndTheBackups(t *testing.T) {
 		}
 		checkEqual(t, "transfer counts", counts, expectedCounts...)
 	}
-	s.submit(transfers[0])
+	s.submitTransfers(transfers[0])
 	forward(1, 1, 1, 1)
 	checkEqual(t, "dialed count", []int{len(plan.Dialed)}, 5)
-	s.submit(transfers[1])
+	s.submitTransfers(transfers[1])
 	forward(0, 0, 0, 0)
-	s.advance(plan.Wait)
+	s.advanceClock(plan.Wait)
 	forward(1, 0, 0, 0)
-	s.advance(plan.Wait)
+	s.advanceClock(plan.Wait)
 	forward(0, 1, 1, 1)
-	s.submit(transfers[2:]...)
+	s.submitTransfers(transfers[2:]...)
 	forward(1100, 1100, 1022, 1022)
-	fixture.Import(t, s.Chain, s.network.Continue(s.first, transfers[:1000]...))
+	fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(s.first, transfers[:1000]...))
 	cursors[0] = DeliveryCursor{}
 	forward(102, 0, 0, 0)
 }
@@ -467,21 +467,21 @@ func TestStreamingForwardsToTheCurrentProposerAndTheBackups(t *testing.T) {
 func TestUncertifiedViewChangeTakesNoTransfersFromTheProposer(t *testing.T) {
 	s := newStreamTest(t, 16)
 	s.addRoutes()
-	s.certify(s.first)
+	s.certifyBlock(s.first)
 	own, forwarded := s.network.MakeTransfers(1, nil, 2, 5), s.network.MakeTransfers(2, nil, 1, 5)
-	s.submit(own...)
+	s.submitTransfers(own...)
 	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: forwarded})
 	viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(1, 1, 1), transition.Proposal{
 		Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)}, Transfers: slices.Concat(own, forwarded),
 	})
-	fixture.Import(t, s.Chain, viewChange)
+	fixture.ImportBlocks(t, s.Chain, viewChange)
 	countUnsent := func() int {
 		plan := s.PlanForwarding(ForwardPlan{})
 		return len(new(DeliveryCursor).TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[0])))
 	}
 	counts := []int{countUnsent(), int(s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)}
-	s.certify(viewChange)
-	s.advance(s.Config.Slots(1))
+	s.certifyBlock(viewChange)
+	s.advanceClock(s.Config.Slots(1))
 	checkEqual(t, "transfer counts", append(counts, countUnsent(), s.Pool.CountAvailable()), 2, 3, 0, 0)
 }
 
@@ -496,13 +496,13 @@ func TestHeadsProposerGetsTheTransfersOfItsSlotAfterMissedHasChanged(t *testing.
 
 func TestPushThatOvertakesItsParentIsRelayedAfterIt(t *testing.T) {
 	s := newStreamTest(t, 16)
-	s.Links.Open(newOrigin(0, 1), 1)
-	s.Links.Open(newOrigin(1, 1), 1)
-	parent := s.network.Continue(s.first)
-	child := s.network.Continue(parent)
+	s.Links.OpenLink(newOrigin(0, 1), 1)
+	s.Links.OpenLink(newOrigin(1, 1), 1)
+	parent := s.network.ContinueSlot(s.first)
+	child := s.network.ContinueSlot(parent)
 	_, _ = s.Links.HandleFrame(newOrigin(1, 1), wire.Frame{Kind: wire.KindPush, Payload: child.GetEncoding()})
 	checkEqual(t, "links before the parent", s.takeLinkKeys(wire.KindPush))
-	fixture.Import(t, s.Chain, parent)
+	fixture.ImportBlocks(t, s.Chain, parent)
 	s.FollowHead()
 	checkEqual(t, "links after the parent", s.takeLinkKeys(wire.KindPush), 1)
 	checkEqual(t, "head", []types.Root{s.Chain.GetView().Head.Root}, child.Root)
@@ -512,9 +512,9 @@ func TestSegmentIsGossipedOnlyIfItsPushMissesAMember(t *testing.T) {
 	for linkedCount, expected := range map[byte]bool{10: true, 11: false} {
 		s := newStreamTest(t, 16)
 		for member := range linkedCount {
-			s.Links.Open(newOrigin(member+1, 0), 1)
+			s.Links.OpenLink(newOrigin(member+1, 0), 1)
 		}
-		fixture.Check(t, s.submitBlock(s.network.Continue(s.first).Block, true))
+		fixture.CheckError(t, s.submitBlock(s.network.ContinueSlot(s.first).Block, true))
 		checkEqual(t, "is_gossiped", []bool{s.published[gossip.TopicBlock] != nil}, expected)
 	}
 }
@@ -523,10 +523,10 @@ func TestOnlyTheProposerVerifiesForwardedTransfersAtOnce(t *testing.T) {
 	s := newStreamTest(t, 16)
 	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: s.network.MakeTransfers(1, nil, 1, 5)})
 	counts := []int{s.Pool.CountAvailable()}
-	s.advance(s.Config.Slots(1))
+	s.advanceClock(s.Config.Slots(1))
 	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 3, Transfers: s.network.MakeTransfers(2, nil, 1, 5)})
 	counts = append(counts, s.Pool.CountAvailable())
-	s.advance(s.Pool.VerifyDueBatches())
+	s.advanceClock(s.Pool.VerifyDueBatches())
 	s.Pool.VerifyDueBatches()
 	checkEqual(t, "candidate counts", append(counts, s.Pool.CountAvailable()), 1, 1, 2)
 }
@@ -534,19 +534,19 @@ func TestOnlyTheProposerVerifiesForwardedTransfersAtOnce(t *testing.T) {
 func TestPushedSegmentWithoutACertificateIsGossipedAndSoAreLaterOnes(t *testing.T) {
 	s := newStreamTest(t, 16)
 	for member := range byte(11) {
-		s.Links.Open(newOrigin(member+1, 0), 1)
+		s.Links.OpenLink(newOrigin(member+1, 0), 1)
 	}
 	parent := s.first
 	publish := func(isCertified bool) (isGossiped [2]bool) {
 		clear(s.published)
-		parent = s.network.Continue(parent)
-		fixture.Check(t, s.submitBlock(parent.Block, true))
-		fixture.Import(t, s.Chain, parent)
+		parent = s.network.ContinueSlot(parent)
+		fixture.CheckError(t, s.submitBlock(parent.Block, true))
+		fixture.ImportBlocks(t, s.Chain, parent)
 		isGossiped[0] = s.published[gossip.TopicBlock] != nil
 		if isCertified {
-			s.certify(parent)
+			s.certifyBlock(parent)
 		}
-		s.advance(s.Pusher.GossipUncertified())
+		s.advanceClock(s.Pusher.GossipUncertified())
 		s.Pusher.GossipUncertified()
 		isGossiped[1] = s.published[gossip.TopicBlock] != nil
 		return isGossiped
@@ -557,12 +557,12 @@ func TestPushedSegmentWithoutACertificateIsGossipedAndSoAreLaterOnes(t *testing.
 
 func TestPingsKeepToOneLinkUntilItLeavesTwoUnanswered(t *testing.T) {
 	s := newStreamTest(t, 16)
-	s.Links.Open(newOrigin(1, 0), 1)
-	s.Links.Open(newOrigin(1, 1), 1)
-	s.advance(5 * time.Second)
+	s.Links.OpenLink(newOrigin(1, 0), 1)
+	s.Links.OpenLink(newOrigin(1, 1), 1)
+	s.advanceClock(5 * time.Second)
 	for range 4 {
 		s.Links.SendPings()
-		s.advance(s.Config.Slots(1))
+		s.advanceClock(s.Config.Slots(1))
 	}
 	keys := s.takeLinkKeys(wire.KindPing)
 	checkEqual(t, "pinged links", keys, keys[0], keys[0], 21-keys[0], 21-keys[0])
@@ -570,44 +570,44 @@ func TestPingsKeepToOneLinkUntilItLeavesTwoUnanswered(t *testing.T) {
 
 func TestStoppingNodeRefusesBuildsAndWaitsForItsSegmentsCertificate(t *testing.T) {
 	s := newStreamTest(t, 16)
-	s.certify(s.first)
-	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	s.certifyBlock(s.first)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 1, 5)...)
 	header := s.takeProposal(s.requestSegment(s.first, 0, 100)).Block.Header
 	waiting := s.requestSegment(s.first, 1000, 2000)
 	s.BeginHandover()
-	s.Signers.Update()
+	s.Signers.UpdateSigners()
 	if status := takeFrame[wire.NodeStatus](s, wire.KindNodeStatus); status.State != 0 || s.takeProposal(waiting) != nil {
 		t.Fatalf("state=%d, expected 0 and an empty answer to the open request", status.State)
 	}
 	states := []bool{s.IsHandedOver()}
 	signature := fixture.SignAsGroup(header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(header.Root()))
-	s.signer.submit(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
+	s.signer.submitFrame(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
 	states = append(states, s.IsHandedOver())
-	s.certify(&fixture.Node{Block: s.Signers.FindBuiltBlock(header.Root()), State: s.Chain.GetView().HeadState})
+	s.certifyBlock(&fixture.Node{Block: s.Signers.FindBuiltBlock(header.Root()), State: s.Chain.GetView().HeadState})
 	checkEqual(t, "is_handed_over", append(states, s.IsHandedOver()), false, false, true)
 }
 
 func TestViewChangeTakesAtMostOnePart(t *testing.T) {
 	s := newStreamTest(t, 8192)
-	s.certify(s.first)
-	s.submit(s.network.MakeTransfers(1, nil, 1100, 1)...)
+	s.certifyBlock(s.first)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 1100, 1)...)
 	block := s.Builder.buildSegment(s.Chain.GetView().Head, s.first.State, types.NewSegmentPosition(1, 1, 1))
 	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, 1024)
 }
 
 func TestNodeThatIsBehindFinalizesEachSegmentAtItsImport(t *testing.T) {
 	s := newStreamTest(t, 16)
-	second := s.network.Continue(s.first)
-	third := s.network.Continue(second)
+	second := s.network.ContinueSlot(s.first)
+	third := s.network.ContinueSlot(second)
 	for groupID := range uint64(12) {
 		signer := attachSigner(t, s.testNode, groupID, groupID)
 		for _, segment := range []*fixture.Node{second, third} {
 			data := types.NewFinalizeData(segment.Header.Position, segment.Root, segment.Header.SetsRoot)
-			signer.submit(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *s.network.MakeVote(data, groupID), IsCarrier: true})
+			signer.submitFrame(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *s.network.MakeVote(data, groupID), IsCarrier: true})
 		}
 	}
 	s.Votes.ApplyResults()
-	fixture.Import(t, s.Chain, second)
+	fixture.ImportBlocks(t, s.Chain, second)
 	s.Votes.ApplyResults()
 	s.Votes.ApplyResults()
 	checkEqual(t, "finalized", []types.Root{s.Chain.GetView().Finalized.Root}, second.Root)
@@ -619,13 +619,13 @@ func TestBackupThatHasTakenOverGetsTransfersByItsRouteForALaterSlot(t *testing.T
 	viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(1, 1, 1), transition.Proposal{
 		Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)},
 	})
-	fixture.Import(t, s.Chain, viewChange)
-	s.certify(viewChange)
+	fixture.ImportBlocks(t, s.Chain, viewChange)
+	s.certifyBlock(viewChange)
 	// The group is neither the proposer nor the backup of this route's slot, as after a change of missed.
 	route := wire.Route{GroupID: viewChange.Header.Proposer, Slot: 3, Nodes: []wire.RouteNode{{PublicKey: types.EdKey{9}}}}
 	signature := fixture.SignAsGroup(route.GroupID, s.Chain.Rules.Domains.Route.ComputeMessage(ssz.Root(&route)))
-	fixture.Check(t, s.Gossip.Routes.AddWithoutProposerCheck(&wire.SignedRoute{Route: route, Signature: signature}))
-	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	fixture.CheckError(t, s.Gossip.Routes.AddWithoutProposerCheck(&wire.SignedRoute{Route: route, Signature: signature}))
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 1, 5)...)
 	var urgentKeys []byte
 	for _, target := range s.PlanForwarding(ForwardPlan{}).Targets {
 		if !target.isStandby {

@@ -70,8 +70,8 @@ func newVoteService(c *Core) *VoteService {
 	})}
 }
 
-// Access passes events to the pool, or reads it, and then performs the resulting actions.
-func (v *VoteService) Access(use func(*grid.Pool)) {
+// AccessPool passes events to the pool, or reads it, and then performs the resulting actions.
+func (v *VoteService) AccessPool(use func(*grid.Pool)) {
 	environment := v.core.Environment
 	v.mutex.Lock()
 	use(v.pool)
@@ -83,7 +83,7 @@ func (v *VoteService) Access(use func(*grid.Pool)) {
 		v.core.Chain.ReportCertificate(result.Certificate, result.Committee)
 	}
 	if len(actions.Results)+len(actions.Evidence) > 0 {
-		v.enqueue(func(queued *voteQueue) {
+		v.editQueue(func(queued *voteQueue) {
 			queued.results, queued.voteEvidence = append(queued.results, actions.Results...), append(queued.voteEvidence, actions.Evidence...)
 		})
 	}
@@ -120,22 +120,22 @@ func (v *VoteService) updateTimer() {
 
 // RunTimers is the callback of Environment.SetVoteTimer.
 func (v *VoteService) RunTimers() {
-	v.Access(func(pool *grid.Pool) {
+	v.AccessPool(func(pool *grid.Pool) {
 		v.timerDeadline = 0
 		pool.RunTimers()
 	})
 }
 
-// Update runs the pool's duties on each tick.
-func (v *VoteService) Update() {
+// RunDuties runs the pool's duties on each tick.
+func (v *VoteService) RunDuties() {
 	isReady := v.core.IsReady()
-	v.Access(func(pool *grid.Pool) {
-		pool.Update()
+	v.AccessPool(func(pool *grid.Pool) {
+		pool.RunDuties()
 		pool.UpdateAttendance(isReady)
 	})
 }
 
-func (v *VoteService) enqueue(edit func(*voteQueue)) {
+func (v *VoteService) editQueue(edit func(*voteQueue)) {
 	v.queueMutex.Lock()
 	edit(&v.queued)
 	v.queueMutex.Unlock()
@@ -150,7 +150,7 @@ func (v *VoteService) queueImport(imported *chain.Import, previous, current *cha
 		notice.signers, notice.committee = block.Body.GetSigners(), v.core.Chain.States.FindCommittee(certificate.Data.SetsRoot)
 		notice.certifiedSlot = certificate.Data.GetBlockSlot()
 	}
-	v.enqueue(func(queued *voteQueue) {
+	v.editQueue(func(queued *voteQueue) {
 		queued.imports = append(queued.imports[max(0, len(queued.imports)+1-maxQueuedImports):], notice)
 		if imported.Evidence != nil {
 			queued.blockEvidence = append(queued.blockEvidence, imported.Evidence)
@@ -170,9 +170,9 @@ func (v *VoteService) ApplyResults() {
 		v.core.Signals.Jobs.Notify()
 	}
 	for _, notice := range queued.imports {
-		v.Access(func(pool *grid.Pool) {
+		v.AccessPool(func(pool *grid.Pool) {
 			pool.HandleImport(&notice.data)
-			pool.Update()
+			pool.RunDuties()
 			if notice.committee != nil {
 				pool.ObserveSigners(notice.committee, notice.signers, notice.certifiedSlot)
 			}
@@ -207,6 +207,6 @@ func (v *VoteService) prepareVoteMessages(queued *voteQueue) {
 }
 
 func (v *VoteService) getUsage() (usage bounded.Usage) {
-	v.Access(func(pool *grid.Pool) { usage = pool.GetUsage() })
+	v.AccessPool(func(pool *grid.Pool) { usage = pool.GetUsage() })
 	return usage
 }

@@ -67,8 +67,8 @@ func (s *Server) newConnection(tcp net.Conn, newStream func(net.Conn, *tls.Confi
 	return c
 }
 
-// write calls writeFrames, which may block for writeTimeout unless the queue is enabled.
-func (c *connection) write(writeFrames func() error) error {
+// runWrite calls writeFrames, which may block for writeTimeout unless the queue is enabled.
+func (c *connection) runWrite(writeFrames func() error) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.getQueueLimit == nil {
@@ -90,7 +90,7 @@ func (c *connection) enableQueue(getLimit func() int) error {
 
 // Send writes frames in one call. A failure closes the connection, which its reader then reports.
 func (c *connection) Send(frames ...wire.Frame) {
-	err := c.write(func() error {
+	err := c.runWrite(func() error {
 		var err error
 		if len(frames) == 1 && len(frames[0].Payload) > wire.DefaultFrameLimit { // Many links share a pushed payload.
 			err = wire.WriteFrame(c.stream, frames[0].Kind, frames[0].Payload)
@@ -136,8 +136,8 @@ func (c *connection) sendGoodbye(goodbye *wire.Goodbye) {
 // close never blocks, unlike tls.Conn.Close, which first writes an alert.
 func (c *connection) close() { _ = c.socket.Close() }
 
-// finish is the reader's last call.
-func (c *connection) finish() {
+// finishReading is the reader's last call.
+func (c *connection) finishReading() {
 	if c.isClosing.Load() {
 		_, _ = io.Copy(io.Discard, c.stream)
 	}

@@ -28,8 +28,8 @@ type DuplicateDetector struct {
 	provedAt, dialedAt, warnedAt time.Time
 }
 
-// Probe starts a handshake with a direct address, unless one has started in this slot.
-func (d *DuplicateDetector) Probe(address string) {
+// ProbeAddress starts a handshake with a direct address, unless one has started in this slot.
+func (d *DuplicateDetector) ProbeAddress(address string) {
 	s := d.server
 	if address == s.Identity.DirectAddress {
 		return
@@ -42,7 +42,7 @@ func (d *DuplicateDetector) Probe(address string) {
 	}
 	d.dialedAt = time.Now()
 	go func() {
-		c, err := s.dial(context.Background(), s.Identity.PublicKey, address, handshakeTimeout)
+		c, err := s.dialNode(context.Background(), s.Identity.PublicKey, address, handshakeTimeout)
 		if err == nil { // The address is an alias of this node's.
 			c.close()
 		}
@@ -83,6 +83,6 @@ func (d *DuplicateDetector) renewProof() {
 	isDue := min(time.Since(d.dialedAt), time.Since(d.provedAt)) > d.server.Core.Config.Slots(duplicateRedialSlots-1)
 	d.mutex.Unlock()
 	if address := d.GetAddress(); address != "" && isDue {
-		d.Probe(address)
+		d.ProbeAddress(address)
 	}
 }

@@ -46,10 +46,10 @@ func getTargetAddress(node wire.RouteNode) targetAddress {
 	return targetAddress{node.PublicKey, string(node.DirectAddress)}
 }
 
-func (f *Forwarder) run(ctx context.Context) {
+func (f *Forwarder) runForwarder(ctx context.Context) {
 	signals := &f.server.Core.Signals
 	go wake.RunOnSignals(ctx, f.paceFlushes, &signals.Transfers)
-	wake.RunOnSignals(ctx, func() time.Duration { return f.forward(ctx) }, &signals.Tick, &signals.Head, &signals.Routes, &f.isFlushDue)
+	wake.RunOnSignals(ctx, func() time.Duration { return f.executePlan(ctx) }, &signals.Tick, &signals.Head, &signals.Routes, &f.isFlushDue)
 	f.closeTargetsExcept(nil, math.MaxInt64)
 }
 
@@ -66,7 +66,7 @@ func (f *Forwarder) paceFlushes() time.Duration {
 	return 0
 }
 
-func (f *Forwarder) forward(ctx context.Context) time.Duration {
+func (f *Forwarder) executePlan(ctx context.Context) time.Duration {
 	c := f.server.Core
 	f.plannedCount.Store(c.Pool.GetAcceptedCount())
 	f.isPaced.Store(false)

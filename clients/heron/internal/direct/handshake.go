@@ -34,8 +34,8 @@ func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 	}, err
 }
 
-// dial connects to the node with key and exchanges Hello, unless ctx ends first. attemptInterval is that of connectTCP.
-func (s *Server) dial(ctx context.Context, key types.EdKey, address string, attemptInterval time.Duration) (*connection, error) {
+// dialNode connects to the node with key and exchanges Hello, unless ctx ends first. attemptInterval is that of connectTCP.
+func (s *Server) dialNode(ctx context.Context, key types.EdKey, address string, attemptInterval time.Duration) (*connection, error) {
 	if s.Faults.IsBlocked(key) {
 		return nil, errors.New("the key is blocked")
 	}
@@ -47,15 +47,15 @@ func (s *Server) dial(ctx context.Context, key types.EdKey, address string, atte
 	c.isOutbound = true
 	stopClosing := context.AfterFunc(ctx, c.close)
 	defer stopClosing()
-	if err := c.handshake(&key); err != nil {
-		c.finish()
+	if err := c.runHandshake(&key); err != nil {
+		c.finishReading()
 		return nil, err
 	}
 	return c, nil
 }
 
-// handshake authenticates the remote key, which has to be expectedKey if that is set, and exchanges Hello (NET-SESSION-2).
-func (c *connection) handshake(expectedKey *types.EdKey) error {
+// runHandshake authenticates the remote key, which has to be expectedKey if that is set, and exchanges Hello (NET-SESSION-2).
+func (c *connection) runHandshake(expectedKey *types.EdKey) error {
 	if err := errors.Join(c.stream.SetDeadline(time.Now().Add(handshakeTimeout)), c.stream.Handshake()); err != nil {
 		c.reportWireVersion(err)
 		return err
@@ -103,13 +103,13 @@ func (c *connection) reportWireVersion(handshakeErr error) {
 	c.server.Identity.WarnOfWireVersion(address)
 }
 
-// authenticate checks the other side's credential, and records a node's addresses.
-func (c *connection) authenticate() error {
+// checkCredential checks the other side's credential, and records a node's addresses.
+func (c *connection) checkCredential() error {
 	c.credential = &wire.CredentialChecker{Signed: c.hello.Credential, Role: wire.RoleNode, Subject: c.key}
 	if c.hello.Credential.Credential.Role == wire.RoleSigner && !c.isOutbound {
 		c.credential.Role = wire.RoleSigner
 	}
-	if err := c.server.Identity.Check(c.credential); err != nil {
+	if err := c.server.Identity.CheckCredential(c.credential); err != nil {
 		c.Refuse(err)
 		return err
 	}

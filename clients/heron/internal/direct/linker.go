@@ -17,7 +17,7 @@ import (
 // linkerDebounce batches the changes that wake the link table's loop.
 const linkerDebounce = 20 * time.Millisecond
 
-func (t *LinkTable) run(ctx context.Context) {
+func (t *LinkTable) runLinker(ctx context.Context) {
 	signals := &t.server.Core.Signals
 	go wake.CallOnSignals(ctx, t.followRoutes, &signals.Routes)
 	var lastStepAt time.Time
@@ -145,7 +145,7 @@ func (t *LinkTable) replaceSilentLink() {
 		return
 	}
 	var silentKeys []types.EdKey
-	t.server.Core.Votes.Access(func(pool *grid.Pool) { silentKeys = pool.ListSilentLinks() })
+	t.server.Core.Votes.AccessPool(func(pool *grid.Pool) { silentKeys = pool.ListSilentLinks() })
 	for _, key := range silentKeys {
 		if t.links[key] == nil {
 			continue
@@ -178,10 +178,10 @@ func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
 		t.mutex.Unlock()
 		t.changed.Notify()
 		if err == nil {
-			err = t.serve(c)
+			err = t.serveLink(c)
 		}
 		if c != nil {
-			c.finish()
+			c.finishReading()
 		}
 		t.server.Logger.Debug("a dialled link ended", "address", string(entry.DirectAddress), "member", entry.Member, "error", err)
 	}()
@@ -195,13 +195,13 @@ func (t *LinkTable) getDialTimeout() time.Duration {
 func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.getDialTimeout())
 	defer cancel()
-	c, err := t.server.dial(ctx, entry.PublicKey, string(entry.DirectAddress), handshakeTimeout)
+	c, err := t.server.dialNode(ctx, entry.PublicKey, string(entry.DirectAddress), handshakeTimeout)
 	if err != nil {
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, c.close)
 	defer stopClosing()
-	if err := c.authenticate(); err != nil {
+	if err := c.checkCredential(); err != nil {
 		return c, err
 	}
 	if c.member != entry.Member {
@@ -216,7 +216,7 @@ func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*conne
 	if err != nil {
 		return c, err
 	}
-	return c, t.open(c, header)
+	return c, t.openLink(c, header)
 }
 
 // buildLinkState runs under t.mutex.
@@ -242,7 +242,7 @@ func (t *LinkTable) announceIfChanged(ownKeys []types.EdKey, linkedMemberCount i
 	for _, key := range ownKeys {
 		t.listedKeys.Put(key, struct{}{})
 	}
-	t.server.Core.Votes.Access(func(pool *grid.Pool) { pool.SetCollectorPeriod(period) })
+	t.server.Core.Votes.AccessPool(func(pool *grid.Pool) { pool.SetCollectorPeriod(period) })
 	state := t.buildLinkState()
 	for _, l := range t.links {
 		l.connections[len(l.connections)-1].Send(state)

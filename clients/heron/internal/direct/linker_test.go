@@ -44,7 +44,7 @@ func newLinkerTest(t *testing.T) *linkerTest {
 	config := fixture.NewConfig()
 	config.SlotDurationMs = 60_000 // No dial times out, and no backoff ends.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	l := &linkerTest{t: t, network: fixture.NewNetwork(t, config, 1), address: []byte(listener.Addr().String())}
 	opened := l.network.OpenChain(t, vfs.NewMem(), chain.Options{})
@@ -53,8 +53,8 @@ func newLinkerTest(t *testing.T) *linkerTest {
 		Core: core.New(core.Options{Chain: opened, Environment: l, IsSyncAssumed: true}), Identity: own, Book: addressbook.New(own.PublicKey, 0, nil),
 		Logger: slog.New(slog.DiscardHandler), Faults: new(faults.Injector), ListenAddress: "127.0.0.1:0",
 	})
-	fixture.Check(t, err)
-	fixture.Check(t, l.listener.Close())
+	fixture.CheckError(t, err)
+	fixture.CheckError(t, l.listener.Close())
 	l.Core.Sync.NextTask()
 	return l
 }
@@ -128,7 +128,7 @@ func TestNodeWithoutInboundLinksDialsTheNodesOfRoutes(t *testing.T) {
 		l.Links.links[types.EdKey{2}] = &link{member: 2, connections: []*connection{{isOutbound: !hasInboundLink}}}
 		route := wire.Route{GroupID: 1, Slot: 1, Nodes: []wire.RouteNode{{PublicKey: named.Key, DirectAddress: l.address}}}
 		signature := fixture.SignAsGroup(1, l.network.Rules.Domains.Route.ComputeMessage(ssz.Root(&route)))
-		fixture.Check(t, l.Core.Gossip.Routes.AddWithoutProposerCheck(&wire.SignedRoute{Route: route, Signature: signature}))
+		fixture.CheckError(t, l.Core.Gossip.Routes.AddWithoutProposerCheck(&wire.SignedRoute{Route: route, Signature: signature}))
 		if isDialled := l.runFailingDials()[named]; isDialled == hasInboundLink {
 			t.Errorf("is_dialled=%t with has_inbound_link=%t, expected them to differ", isDialled, hasInboundLink)
 		}

@@ -98,7 +98,7 @@ func (p *linkPolicy) hasRefused(entry *wire.PeerEntry, now time.Time) bool {
 	return p.isBackingOff(entry, now) && p.backoffs[getEntryOrigin(entry)].isRefusal
 }
 
-func (p *linkPolicy) ban(node grid.Origin, client string, now time.Time) {
+func (p *linkPolicy) banNode(node grid.Origin, client string, now time.Time) {
 	evictIfFull(p.bans)
 	p.bans[node.Key] = linkBan{node.Member, client, now.Add(p.config.Slots(linkBanSlots))}
 }

@@ -31,7 +31,7 @@ func TestMemberWithTwoBannedKeysGetsOneLinkAnEpoch(t *testing.T) {
 	for index, isExpected := range []bool{false, true} {
 		node := grid.Origin{Key: types.EdKey{byte(index)}, Member: 1}
 		policy.recordLink(node, now)
-		policy.ban(node, "faulty", now)
+		policy.banNode(node, "faulty", now)
 		if policy.isThrottled(1, "faulty", now.Add(7*time.Second)) != isExpected ||
 			policy.isThrottled(1, "faulty", now.Add(8*time.Second)) || policy.isThrottled(2, "faulty", now) {
 			t.Fatalf("after %d bans, expected is_throttled=%t for that member and that epoch only", index+1, isExpected)
@@ -55,7 +55,7 @@ func TestBansOfOneClientSpareTheMembersOtherClients(t *testing.T) {
 	for index, client := range []string{"first", "first", "second"} {
 		node := grid.Origin{Key: types.EdKey{byte(index)}, Member: 1}
 		policy.recordLink(node, now)
-		policy.ban(node, client, now)
+		policy.banNode(node, client, now)
 		if isThrottled := policy.isThrottled(1, "third", now); isThrottled != (client == "second") {
 			t.Fatalf("is_throttled=%t after %d bans, expected true only once they name two clients", isThrottled, index+1)
 		}

@@ -72,8 +72,8 @@ func newLinkTable(server *Server) *LinkTable {
 	}
 }
 
-// Send sends a frame of the grid, if the link is still open.
-func (t *LinkTable) Send(key types.EdKey, frame wire.Frame) {
+// SendFrame sends a frame of the grid, if the link is still open.
+func (t *LinkTable) SendFrame(key types.EdKey, frame wire.Frame) {
 	writer, isOpen := t.writers.Load(key)
 	if !isOpen {
 		return
@@ -108,8 +108,8 @@ func (t *LinkTable) listConnections() (connections []*connection) {
 
 func (c *connection) getOrigin() grid.Origin { return grid.Origin{Key: c.key, Member: c.member} }
 
-// open reads the other side's first LinkState, and makes an authenticated connection a link or refuses it.
-func (t *LinkTable) open(c *connection, header frameHeader) error {
+// openLink reads the other side's first LinkState, and makes an authenticated connection a link or refuses it.
+func (t *LinkTable) openLink(c *connection, header frameHeader) error {
 	state, err := readMessage[wire.LinkState](c, header, wire.KindLinkState)
 	if err == nil {
 		err = errors.Join(c.enableQueue(func() int { return maxQueuedLinkFrames }), c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)))
@@ -132,7 +132,7 @@ func (t *LinkTable) open(c *connection, header frameHeader) error {
 		c.Send(t.buildLinkState())
 	}
 	t.writers.Store(c.key, c)
-	t.server.Core.Links.Open(c.getOrigin(), state.CollectorPeriod)
+	t.server.Core.Links.OpenLink(c.getOrigin(), state.CollectorPeriod)
 	t.changed.Notify()
 	return nil
 }
@@ -198,8 +198,8 @@ func (t *LinkTable) addConnection(c *connection) {
 	t.server.Core.Links.SetReachable(t.isReachable())
 }
 
-// serve reads an open link's connection to its end.
-func (t *LinkTable) serve(c *connection) error {
+// serveLink reads an open link's connection to its end.
+func (t *LinkTable) serveLink(c *connection) error {
 	err := c.readFrames(func(frame wire.Frame) error { return t.handleFrame(c, frame) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -232,7 +232,7 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 		return ssz.DecodeThen(frame.Payload, func(state *wire.LinkState) error {
 			err := t.checkLinkState(c, state)
 			if err == nil {
-				votes.Access(func(pool *grid.Pool) { pool.SetLinkPeriod(c.key, state.CollectorPeriod) })
+				votes.AccessPool(func(pool *grid.Pool) { pool.SetLinkPeriod(c.key, state.CollectorPeriod) })
 			}
 			return err
 		})
@@ -284,7 +284,7 @@ func (t *LinkTable) removeConnection(c *connection) (wasLast bool) {
 	}
 	delete(t.links, c.key)
 	t.writers.Delete(c.key)
-	t.server.Core.Links.Close(c.getOrigin())
+	t.server.Core.Links.CloseLink(c.getOrigin())
 	t.changed.Notify()
 	return true
 }
@@ -303,13 +303,13 @@ func (t *LinkTable) closeConnections(key types.EdKey, goodbye *wire.Goodbye, isC
 
 func isAnyConnection(*connection) bool { return true }
 
-func (t *LinkTable) ban(origin grid.Origin, goodbye *wire.Goodbye) {
+func (t *LinkTable) banLink(origin grid.Origin, goodbye *wire.Goodbye) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := cmp.Or(t.server.Book.FindConfirmed(origin.Key), new(wire.PeerEntry))
 	if l := t.links[origin.Key]; l != nil {
 		entry = new(l.connections[0].hello.ToEntry(origin.Key))
 	}
-	t.policy.ban(origin, string(entry.Client), time.Now())
+	t.policy.banNode(origin, string(entry.Client), time.Now())
 	t.closeConnections(origin.Key, goodbye, isAnyConnection)
 }

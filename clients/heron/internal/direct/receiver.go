@@ -66,7 +66,7 @@ func (s *Server) serveBuilderParts(c *connection, header frameHeader, servedPart
 	for index := range request.Parts.Indices() {
 		if err == nil && !served.Has(index) {
 			served.Set(index)
-			err = c.write(func() error { return wire.WritePart(c.stream, wire.KindBuilderPart, wire.NewBlockPart(block, index)) })
+			err = c.runWrite(func() error { return wire.WritePart(c.stream, wire.KindBuilderPart, wire.NewBlockPart(block, index)) })
 		}
 	}
 	return err

@@ -98,8 +98,8 @@ func Listen(options Options) (_ *Server, err error) {
 func (s *Server) Run(ctx context.Context) {
 	go wake.RunOnSignals(ctx, s.checkConnections, &s.Core.Signals.Slot)
 	go wake.CallOnSignals(ctx, s.Duplicates.renewProof, &s.Core.Signals.Slot)
-	go s.Links.run(ctx)
-	go s.Forwarder.run(ctx)
+	go s.Links.runLinker(ctx)
+	go s.Forwarder.runForwarder(ctx)
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 	for ctx.Err() == nil {
 		accepted, err := s.listener.Accept()
@@ -111,28 +111,28 @@ func (s *Server) Run(ctx context.Context) {
 		s.pending.Add(remoteAddress, socket.ParseSource(remoteAddress), accepted)
 		go func() {
 			c := s.newConnection(accepted, tls.Server)
-			err := s.serve(c)
-			c.finish()
+			err := s.serveConnection(c)
+			c.finishReading()
 			s.Logger.Debug("a direct connection ended", "address", accepted.RemoteAddr().String(), "error", err)
 		}()
 	}
 }
 
-// serve authenticates an inbound connection, and serves the kind that its role and first frame select (DIRECT-1).
-func (s *Server) serve(c *connection) error {
-	err := c.handshake(nil)
+// serveConnection authenticates an inbound connection, and serves the kind that its role and first frame select (DIRECT-1).
+func (s *Server) serveConnection(c *connection) error {
+	err := c.runHandshake(nil)
 	if err == nil {
-		err = c.authenticate()
+		err = c.checkCredential()
 	}
 	if err != nil {
-		c.finish()
+		c.finishReading()
 	}
 	s.pending.Remove(c.socket.RemoteAddr().String())
 	if err != nil {
 		return err
 	}
-	s.admit(c)
-	defer s.release(c)
+	s.admitConnection(c)
+	defer s.releaseConnection(c)
 	if c.credential.Role == wire.RoleSigner {
 		return s.serveSigner(c)
 	}
@@ -144,15 +144,15 @@ func (s *Server) serve(c *connection) error {
 	if header.kind != wire.KindLinkState {
 		return s.serveForwarding(c, header)
 	}
-	s.release(c)
-	if err := s.Links.open(c, header); err != nil {
+	s.releaseConnection(c)
+	if err := s.Links.openLink(c, header); err != nil {
 		return err
 	}
-	return s.Links.serve(c)
+	return s.Links.serveLink(c)
 }
 
-// admit counts a connection. Past a limit it closes the longest idle one of the member that has the most (DIRECT-2).
-func (s *Server) admit(c *connection) {
+// admitConnection counts a connection. Past a limit it closes the longest idle one of the member that has the most (DIRECT-2).
+func (s *Server) admitConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.admitted[c] = true
@@ -175,7 +175,7 @@ func (s *Server) admit(c *connection) {
 	}
 }
 
-func (s *Server) release(c *connection) {
+func (s *Server) releaseConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.admitted, c)
@@ -190,7 +190,7 @@ func (s *Server) checkConnections() time.Duration {
 	for _, c := range append(admitted, s.Links.listConnections()...) {
 		if s.Faults.IsBlocked(c.key) {
 			c.close()
-		} else if err := s.Identity.Check(c.credential); err != nil {
+		} else if err := s.Identity.CheckCredential(c.credential); err != nil {
 			c.Refuse(err)
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Server) serveSigner(c *connection) error {
 	if err := c.enableQueue(func() int { return maxQueuedSignerFrames * s.Core.Chain.GetSegmentLimit() }); err != nil {
 		return err
 	}
-	signer, err := s.Core.Signers.Connect(c.key, c.member, signerConnection{c})
+	signer, err := s.Core.Signers.ConnectSigner(c.key, c.member, signerConnection{c})
 	if err != nil {
 		c.Refuse(err)
 		return err
@@ -77,7 +77,7 @@ func (s *Server) BanOrigin(origin grid.Origin, cause error) {
 	s.Metrics.BannedLinks.Inc()
 	goodbye := &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())}
 	if !origin.IsSigner() {
-		s.Links.ban(origin, goodbye)
+		s.Links.banLink(origin, goodbye)
 		return
 	}
 	s.mutex.Lock()

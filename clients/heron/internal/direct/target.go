@@ -60,7 +60,7 @@ func (t *target) releaseOldTransfers(clockSlot int64) {
 }
 
 func (t *target) connectAndSend(ctx context.Context) error {
-	c, err := t.server.dial(ctx, t.key, t.address, t.server.Core.GetRedialDelay())
+	c, err := t.server.dialNode(ctx, t.key, t.address, t.server.Core.GetRedialDelay())
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (t *target) connectAndSend(ctx context.Context) error {
 				break
 			}
 			batch := wire.TransferBatch{Slot: delivery.Slot, Transfers: transfers}
-			if err := c.write(func() error { return wire.WriteTransferBatch(c.stream, &batch) }); err != nil {
+			if err := c.runWrite(func() error { return wire.WriteTransferBatch(c.stream, &batch) }); err != nil {
 				cancel(err)
 			}
 		}

@@ -68,7 +68,7 @@ func decompressAll(count int, getEncoding func(int) *[32]byte, accept func(index
 			x[i].Multiply(&u[i], &v[i])
 		}
 		// x = u * (uv)^((p-5)/8) satisfies v*x^2 = ±u exactly when u/v is a square.
-		raise(x[:width])
+		raiseElements(x[:width])
 		for i := range width {
 			var check, difference field.Element
 			x[i].Multiply(&x[i], &u[i])

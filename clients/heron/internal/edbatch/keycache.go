@@ -24,7 +24,7 @@ func (c *keyCache) getSet(key *[32]byte) *[2]keyCacheEntry {
 	return &c.sets[maphash.Bytes(c.seed, key[:])%uint64(len(c.sets))]
 }
 
-func (c *keyCache) load(key *[32]byte, point *affinePoint) bool {
+func (c *keyCache) loadPoint(key *[32]byte, point *affinePoint) bool {
 	set := c.getSet(key)
 	c.mutex.Lock()
 	if set[1].key == *key {
@@ -38,11 +38,11 @@ func (c *keyCache) load(key *[32]byte, point *affinePoint) bool {
 	var x, y field.Element
 	decodeY(&x, &entry.x)
 	decodeY(&y, key)
-	point.set(&x, &y)
+	point.setCoordinates(&x, &y)
 	return true
 }
 
-func (c *keyCache) store(key *[32]byte, x *field.Element) {
+func (c *keyCache) storePoint(key *[32]byte, x *field.Element) {
 	set, entry := c.getSet(key), keyCacheEntry{key: *key, x: [32]byte(x.Bytes())}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -127,11 +127,11 @@ func sumBuckets(sum *extendedPoint, buckets []extendedPoint, isUsed []bool) {
 	hasStarted := false
 	for i := len(buckets) - 1; i >= 0; i-- {
 		if isUsed[i] {
-			running.add(&buckets[i])
+			running.addPoint(&buckets[i])
 			hasStarted = true
 		}
 		if hasStarted {
-			sum.add(&running)
+			sum.addPoint(&running)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func TestSumTermsHandlesExtremeDigits(t *testing.T) {
 		point, expected := edwards25519.NewIdentityPoint(), edwards25519.NewIdentityPoint()
 		for index := range termCount {
 			scalar, encoding, affine := scalars[index%len(scalars)], [32]byte(point.Bytes()), new(affinePoint)
-			decompressAll(1, func(int) *[32]byte { return &encoding }, func(_ int, x, y *field.Element) { affine.set(x, y) })
+			decompressAll(1, func(int) *[32]byte { return &encoding }, func(_ int, x, y *field.Element) { affine.setCoordinates(x, y) })
 			terms = append(terms, newTerm(affine, scalar))
 			expected.Add(expected, new(edwards25519.Point).ScalarMult(scalar, point))
 			point.Add(point, torsion).Add(point, edwards25519.NewGeneratorPoint())

@@ -22,7 +22,7 @@ var (
 	}()
 	basePoint = func() (point affinePoint) {
 		encoding := [32]byte(edwards25519.NewGeneratorPoint().Bytes())
-		decompressAll(1, func(int) *[32]byte { return &encoding }, func(_ int, x, y *field.Element) { point.set(x, y) })
+		decompressAll(1, func(int) *[32]byte { return &encoding }, func(_ int, x, y *field.Element) { point.setCoordinates(x, y) })
 		return point
 	}()
 )
@@ -30,7 +30,7 @@ var (
 // affinePoint is (y+x, y-x, 2dxy), the form that makes an addition cost 7 multiplications.
 type affinePoint struct{ yPlusX, yMinusX, xy2d field.Element }
 
-func (p *affinePoint) set(x, y *field.Element) {
+func (p *affinePoint) setCoordinates(x, y *field.Element) {
 	p.yPlusX.Add(y, x)
 	p.yMinusX.Subtract(y, x)
 	p.xy2d.Multiply(x, y).Multiply(&p.xy2d, curveTwoD)
@@ -71,7 +71,7 @@ func (p *extendedPoint) addAffine(q *affinePoint, isNegated bool) {
 	p.completeAddition(&a, &b, &c, &d, isNegated)
 }
 
-func (p *extendedPoint) add(q *extendedPoint) {
+func (p *extendedPoint) addPoint(q *extendedPoint) {
 	var a, b, c, d, u, v field.Element
 	a.Multiply(a.Subtract(&p.y, &p.x), u.Subtract(&q.y, &q.x))
 	b.Multiply(b.Add(&p.y, &p.x), v.Add(&q.y, &q.x))

@@ -12,7 +12,7 @@ import (
 // `go build` only because Go offers simd/archsimd as an experiment; turn it on for every release.
 // That API is unstable, so Go 1.27 and later use this file until vector.go has been checked there.
 
-func raise(values []field.Element) { raisePortable(values) }
+func raiseElements(values []field.Element) { raisePortable(values) }
 
 // multiplier needs no working memory in the portable build.
 type multiplier struct{}

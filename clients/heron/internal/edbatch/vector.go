@@ -45,9 +45,9 @@ type multiplier struct {
 func (s *vectorScratch) loadAffine(terms []term) {
 	for lane := range terms {
 		point := terms[lane].point
-		s.affineWords[0].set(lane, &point.yMinusX)
-		s.affineWords[1].set(lane, &point.yPlusX)
-		s.affineWords[2].set(lane, &point.xy2d)
+		s.affineWords[0].setLane(lane, &point.yMinusX)
+		s.affineWords[1].setLane(lane, &point.yPlusX)
+		s.affineWords[2].setLane(lane, &point.xy2d)
 	}
 	s.yMinusX.loadWords(&s.affineWords[0])
 	s.yPlusX.loadWords(&s.affineWords[1])
@@ -65,7 +65,7 @@ func (s *vectorScratch) addAffine(p *vectorPoint, selectors *[laneCount]uint64) 
 	s.completeAddition(p)
 }
 
-func (s *vectorScratch) add(p, q *vectorPoint) {
+func (s *vectorScratch) addPoints(p, q *vectorPoint) {
 	addAndSubtract(&s.h, &s.d, &p.y, &p.x)
 	addAndSubtract(&s.f, &s.e, &q.y, &q.x)
 	s.g.multiply(&p.t, &q.t)
@@ -108,7 +108,7 @@ func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Poi
 	}
 	if s.scratch == nil {
 		s.scratch = new(vectorScratch)
-		s.scratch.twoD.load(slices.Repeat([]field.Element{*curveTwoD}, laneCount))
+		s.scratch.twoD.loadElements(slices.Repeat([]field.Element{*curveTwoD}, laneCount))
 	}
 	windowBits := chooseVectorWindowBits(shortCount, len(allTerms)-shortCount)
 	bucketCount := laneCount * (1<<(windowBits-1) + 1)
@@ -146,9 +146,9 @@ func (s *multiplier) addToBuckets(terms []term, offset, windowBits uint) {
 			targets[lane], selectors[lane] = &s.buckets[(digit^sign-sign)*laneCount+lane], uint64(i+sign&laneCount)
 			bits >>= windowBits
 		}
-		scratch.bucket.gather(&targets)
+		scratch.bucket.gatherBuckets(&targets)
 		scratch.addAffine(&scratch.bucket, &selectors)
-		scratch.bucket.scatter(&targets)
+		scratch.bucket.scatterBuckets(&targets)
 	}
 }
 
@@ -157,7 +157,7 @@ func (p *vectorPoint) gatherAdjacent(buckets []bucket) {
 	for lane := range lanes {
 		lanes[lane] = &buckets[lane]
 	}
-	p.gather(&lanes)
+	p.gatherBuckets(&lanes)
 }
 
 // sumBuckets sets sums[lane] to the sum of digit*buckets[digit*laneCount+lane], and leaves the vector registers clean.
@@ -166,14 +166,14 @@ func (s *vectorScratch) sumBuckets(sums []extendedPoint, buckets []bucket) {
 	s.sum.gatherAdjacent(buckets[len(buckets)-laneCount:])
 	for start := len(buckets) - 2*laneCount; start > 0; start -= laneCount {
 		s.bucket.gatherAdjacent(buckets[start:])
-		s.add(&s.running, &s.bucket)
-		s.add(&s.sum, &s.running)
+		s.addPoints(&s.running, &s.bucket)
+		s.addPoints(&s.sum, &s.running)
 	}
 	var x, y, z, t [laneCount]field.Element
-	s.sum.x.store(x[:])
-	s.sum.y.store(y[:])
-	s.sum.z.store(z[:])
-	s.sum.t.store(t[:])
+	s.sum.x.storeElements(x[:])
+	s.sum.y.storeElements(y[:])
+	s.sum.z.storeElements(z[:])
+	s.sum.t.storeElements(t[:])
 	archsimd.ClearAVXUpperBits()
 	for lane := range laneCount {
 		sums[lane] = extendedPoint{x[lane], y[lane], z[lane], t[lane]}

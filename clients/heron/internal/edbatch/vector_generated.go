@@ -585,7 +585,7 @@ func (s *vectorScratch) selectSigned(selectors *[laneCount]uint64) {
 	s.g[11] = s.xy2d[11].Permute(indices).Mul(signs)
 }
 
-func (p *vectorPoint) gather(buckets *[laneCount]*bucket) {
+func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
 	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
 	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
 	low2 := archsimd.LoadUint64x8(&transposeIndices[2])
@@ -705,7 +705,7 @@ func (p *vectorPoint) gather(buckets *[laneCount]*bucket) {
 	p.t[10], p.t[11] = r7.Sub(upper), upper
 }
 
-func (p *vectorPoint) scatter(buckets *[laneCount]*bucket) {
+func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
 	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
 	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
 	low2 := archsimd.LoadUint64x8(&transposeIndices[2])

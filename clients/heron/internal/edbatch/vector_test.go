@@ -34,8 +34,8 @@ func TestVectorArithmetic(t *testing.T) {
 			}
 		}
 		var a, b, sum, difference, product, square vector
-		a.load(inputs[0][:])
-		b.load(inputs[1][:])
+		a.loadElements(inputs[0][:])
+		b.loadElements(inputs[1][:])
 		checkSize1(t, &a)
 		checkSize1(t, &b)
 		a.double(&a)
@@ -43,8 +43,8 @@ func TestVectorArithmetic(t *testing.T) {
 		product.multiply(&sum, &difference)
 		square.square(&difference)
 		var products, squares [laneCount]field.Element
-		product.store(products[:])
-		square.store(squares[:])
+		product.storeElements(products[:])
+		square.storeElements(squares[:])
 		for lane := range laneCount {
 			var expectedSum, expectedDifference field.Element
 			expectedSum.Add(&inputs[0][lane], &inputs[0][lane])

@@ -73,22 +73,22 @@ func asWords(element *field.Element) *words { return (*words)(unsafe.Pointer(ele
 // wordLanes is eight field.Elements, transposed.
 type wordLanes [len(words{})][laneCount]uint64
 
-func (w *wordLanes) set(lane int, element *field.Element) {
+func (w *wordLanes) setLane(lane int, element *field.Element) {
 	source := asWords(element)
 	w[0][lane], w[1][lane], w[2][lane], w[3][lane], w[4][lane] = source[0], source[1], source[2], source[3], source[4]
 }
 
-// load sets the first len(elements) lanes, and the others to zero.
-func (v *vector) load(elements []field.Element) {
+// loadElements sets the first len(elements) lanes, and the others to zero.
+func (v *vector) loadElements(elements []field.Element) {
 	var lanes wordLanes
 	for lane := range min(len(elements), laneCount) {
-		lanes.set(lane, &elements[lane])
+		lanes.setLane(lane, &elements[lane])
 	}
 	v.loadWords(&lanes)
 }
 
-// store sets up to eight elements from a vector of at most size 2.
-func (v *vector) store(elements []field.Element) {
+// storeElements sets up to eight elements from a vector of at most size 2.
+func (v *vector) storeElements(elements []field.Element) {
 	const mask = 1<<wordBits - 1
 	var limbs [limbCount][laneCount]int64
 	for index := range limbs {
@@ -117,8 +117,8 @@ type powerRegisters [5][2]vector
 // powerRegisterPool keeps the registers off the stack, where a vector would cross two cache lines.
 var powerRegisterPool = sync.Pool{New: func() any { return new(powerRegisters) }}
 
-// raise raises at most 16 values to the power (p-5)/8, in two interleaved chains.
-func raise(values []field.Element) {
+// raiseElements raises at most 16 values to the power (p-5)/8, in two interleaved chains.
+func raiseElements(values []field.Element) {
 	if len(values) < 2 || !archsimd.X86.AVX512() {
 		raisePortable(values)
 		return
@@ -127,8 +127,8 @@ func raise(values []field.Element) {
 	defer powerRegisterPool.Put(registers)
 	defer archsimd.ClearAVXUpperBits()
 	low, high := values[:min(len(values), laneCount)], values[min(len(values), laneCount):]
-	registers[0][0].load(low)
-	registers[0][1].load(high)
+	registers[0][0].loadElements(low)
+	registers[0][1].loadElements(high)
 	for _, step := range powerChain {
 		input, output, spare := &registers[step.input], &registers[3], &registers[4]
 		for range step.squaringCount {
@@ -143,8 +143,8 @@ func raise(values []field.Element) {
 			registers[step.output][half].set(&output[half])
 		}
 	}
-	registers[1][0].store(low)
-	registers[1][1].store(high)
+	registers[1][0].storeElements(low)
+	registers[1][1].storeElements(high)
 }
 
 // set is an assignment without SSE instructions, which are slow between AVX ones.

@@ -90,7 +90,7 @@ func (v *Verifier) VerifyAll(count int, getItem func(index int, item *Item)) boo
 		if hasFailed.Load() {
 			return
 		}
-		if len(s.prepare(&v.keys, start, end, getItem)) > 0 || !hasSmallOrder(s.sumRange(s.signatures)) {
+		if len(s.prepareSignatures(&v.keys, start, end, getItem)) > 0 || !hasSmallOrder(s.sumRange(s.signatures)) {
 			hasFailed.Store(true)
 		}
 	})
@@ -103,8 +103,8 @@ func (v *Verifier) FindInvalid(count int, getItem func(index int, item *Item)) [
 	var mutex sync.Mutex
 	var invalid []int
 	v.runShards(count, maxShardSize, func(s *shard, start, end int) {
-		found := s.prepare(&v.keys, start, end, getItem)
-		found = s.bisect(found, s.signatures, s.sumRange(s.signatures))
+		found := s.prepareSignatures(&v.keys, start, end, getItem)
+		found = s.findInvalid(found, s.signatures, s.sumRange(s.signatures))
 		mutex.Lock()
 		defer mutex.Unlock()
 		invalid = append(invalid, found...)
@@ -189,9 +189,9 @@ type shard struct {
 	multiplier multiplier
 }
 
-// prepare decodes items [start, end) and returns the indices of the malformed ones, which it
+// prepareSignatures decodes items [start, end) and returns the indices of the malformed ones, which it
 // leaves out of s.signatures.
-func (s *shard) prepare(cache *keyCache, start, end int, getItem func(int, *Item)) (malformed []int) {
+func (s *shard) prepareSignatures(cache *keyCache, start, end int, getItem func(int, *Item)) (malformed []int) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	random := rand.NewChaCha8(seed)
@@ -225,7 +225,7 @@ func (s *shard) prepare(cache *keyCache, start, end int, getItem func(int, *Item
 	}
 	s.decompressKeys(cache)
 	decompressAll(len(s.signatures), func(i int) *[32]byte { return &s.signatures[i].encodedR }, func(i int, x, y *field.Element) {
-		s.signatures[i].r.set(x, y)
+		s.signatures[i].r.setCoordinates(x, y)
 		s.signatures[i].isValid = s.keys[s.signatures[i].keyIndex].isValid
 	})
 	validCount := 0
@@ -247,15 +247,15 @@ func (s *shard) decompressKeys(cache *keyCache) {
 	var missing []*preparedKey
 	for i := range s.keys {
 		key := &s.keys[i]
-		key.isValid = cache.load(&key.encoding, &key.point)
+		key.isValid = cache.loadPoint(&key.encoding, &key.point)
 		if !key.isValid {
 			missing = append(missing, key)
 		}
 	}
 	decompressAll(len(missing), func(i int) *[32]byte { return &missing[i].encoding }, func(i int, x, y *field.Element) {
-		missing[i].point.set(x, y)
+		missing[i].point.setCoordinates(x, y)
 		missing[i].isValid = true
-		cache.store(&missing[i].encoding, x)
+		cache.storePoint(&missing[i].encoding, x)
 	})
 }
 
@@ -283,9 +283,9 @@ func (s *shard) sumRange(signatures []preparedSignature) *edwards25519.Point {
 	return s.multiplier.sumTerms(s.terms, len(signatures))
 }
 
-// bisect appends the invalid items of a range whose equation evaluates to sum. The right
+// findInvalid appends the invalid items of a range whose equation evaluates to sum. The right
 // half's sum is a subtraction, so each level multiplies only half of the range.
-func (s *shard) bisect(invalid []int, signatures []preparedSignature, sum *edwards25519.Point) []int {
+func (s *shard) findInvalid(invalid []int, signatures []preparedSignature, sum *edwards25519.Point) []int {
 	if hasSmallOrder(sum) {
 		return invalid
 	}
@@ -294,6 +294,6 @@ func (s *shard) bisect(invalid []int, signatures []preparedSignature, sum *edwar
 	}
 	left, right := signatures[:len(signatures)/2], signatures[len(signatures)/2:]
 	leftSum := s.sumRange(left)
-	invalid = s.bisect(invalid, left, leftSum)
-	return s.bisect(invalid, right, new(edwards25519.Point).Subtract(sum, leftSum))
+	invalid = s.findInvalid(invalid, left, leftSum)
+	return s.findInvalid(invalid, right, new(edwards25519.Point).Subtract(sum, leftSum))
 }

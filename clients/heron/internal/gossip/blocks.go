@@ -88,8 +88,8 @@ func (f *BlockFilter) checkViewChange(header *types.BlockHeader) error {
 	return nil
 }
 
-// add implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5 and GOSSIP-BLOCK-7. It returns evidence for a second header.
-func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidence, error) {
+// addBlock implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5 and GOSSIP-BLOCK-7. It returns evidence for a second header.
+func (f *BlockFilter) addBlock(topic string, block *types.Block) (*types.BlockEvidence, error) {
 	slot, clockSlot := block.Header.GetSlot(), f.chain.GetClockSlot()
 	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
 		return nil, rule.NewError("GOSSIP-BLOCK-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, clockSlot)

@@ -27,15 +27,15 @@ type EvidencePool struct {
 	pooled map[uint64]pooledEvidence
 }
 
-func (p *EvidencePool) prune() {
+func (p *EvidencePool) pruneEvidence() {
 	groups := p.chain.GetView().FinalizedState.Core.Groups
 	maps.DeleteFunc(p.pooled, func(offender uint64, _ pooledEvidence) bool {
 		return offender < uint64(len(groups)) && groups[offender].IsConvicted
 	})
 }
 
-// add validates evidence against the head state and pools it (GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4).
-func (p *EvidencePool) add(conflict *transition.Conflict, evidence pooledEvidence) error {
+// addEvidence validates evidence against the head state and pools it (GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4).
+func (p *EvidencePool) addEvidence(conflict *transition.Conflict, evidence pooledEvidence) error {
 	headState := p.chain.GetView().HeadState
 	if err := conflict.Check(headState); rule.GetCode(err) == rule.CodeNotConflicting {
 		return rule.Reject(err)
@@ -44,7 +44,7 @@ func (p *EvidencePool) add(conflict *transition.Conflict, evidence pooledEvidenc
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.prune()
+	p.pruneEvidence()
 	if _, isPooled := p.pooled[conflict.GetOffender()]; isPooled {
 		return rule.NewError("GOSSIP-EVIDENCE-3", rule.CodeDuplicate, "evidence against group=%d is pooled", conflict.GetOffender())
 	}
@@ -103,7 +103,7 @@ func newEvidencePool(c *chain.Chain) *EvidencePool {
 func (p *EvidencePool) AddTo(proposal *transition.Proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.prune()
+	p.pruneEvidence()
 	for _, offender := range slices.Sorted(maps.Keys(p.pooled)) {
 		if evidence := p.pooled[offender]; evidence.block != nil {
 			proposal.BlockEvidence = append(proposal.BlockEvidence, *evidence.block)

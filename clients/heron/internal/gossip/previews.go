@@ -28,8 +28,8 @@ type PreviewFilter struct {
 	accepted map[uint64]acceptedPreviews
 }
 
-// add validates a preview for the current or the next slot and records it (GOSSIP-PREVIEW-1 to GOSSIP-PREVIEW-5).
-func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
+// addPreview validates a preview for the current or the next slot and records it (GOSSIP-PREVIEW-1 to GOSSIP-PREVIEW-5).
+func (f *PreviewFilter) addPreview(signed *wire.SignedPreview) error {
 	preview, clockSlot := &signed.Preview, f.chain.GetClockSlot()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {
 		return rule.Reject(rule.NewError("GOSSIP-PREVIEW-1", rule.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",

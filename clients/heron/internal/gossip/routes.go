@@ -37,11 +37,11 @@ type RouteTable struct {
 }
 
 // Add validates a proposer's signed route and stores it (GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4).
-func (t *RouteTable) Add(signed *wire.SignedRoute) error { return t.add(signed, true) }
+func (t *RouteTable) Add(signed *wire.SignedRoute) error { return t.addRoute(signed, true) }
 
 // AddWithoutProposerCheck skips GOSSIP-ROUTE-2, for a diverged node's own use (FORWARD-1).
 func (t *RouteTable) AddWithoutProposerCheck(signed *wire.SignedRoute) error {
-	return t.add(signed, false)
+	return t.addRoute(signed, false)
 }
 
 func (t *RouteTable) checkNew(route *wire.Route) error {
@@ -53,7 +53,7 @@ func (t *RouteTable) checkNew(route *wire.Route) error {
 	return nil
 }
 
-func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error {
+func (t *RouteTable) addRoute(signed *wire.SignedRoute, isProposerChecked bool) error {
 	route, rules, view, clockSlot := &signed.Route, t.chain.Rules, t.chain.GetView(), t.chain.GetClockSlot()
 	if firstSlot := uint64(max(clockSlot, 0)); route.Slot < firstSlot || route.Slot > firstSlot+maxRouteLeadSlots {
 		return rule.NewError("GOSSIP-ROUTE-1", rule.CodeWrongRouteSlot, "slot=%d, expected %d..%d", route.Slot, firstSlot, firstSlot+maxRouteLeadSlots)

@@ -65,9 +65,9 @@ func NewValidator(c *chain.Chain) *Validator {
 	}
 }
 
-// Validate checks a message and applies its effects, except that the caller imports an accepted
+// ValidateMessage checks a message and applies its effects, except that the caller imports an accepted
 // block or assembles an accepted manifest.
-func (v *Validator) Validate(topic string, data []byte) (message Message, err error) {
+func (v *Validator) ValidateMessage(topic string, data []byte) (message Message, err error) {
 	switch topic {
 	case TopicBlock, TopicPush:
 		block, err := types.DecodeBlock(data)
@@ -86,18 +86,18 @@ func (v *Validator) Validate(topic string, data []byte) (message Message, err er
 		if err != nil {
 			return message, rule.Reject(err)
 		}
-		return Message{Preview: &signed.Preview}, v.Previews.add(signed)
+		return Message{Preview: &signed.Preview}, v.Previews.addPreview(signed)
 	case TopicRoute:
 		return message, wire.DecodeOrReject(data, func(route *wire.SignedRoute) error { return v.Routes.Add(route) })
 	case TopicOperation:
 		return message, wire.DecodeOrReject(data, v.Operations.Add)
 	case TopicBlockEvidence:
 		return message, wire.DecodeOrReject(data, func(evidence *types.BlockEvidence) error {
-			return v.Evidence.add(v.Chain.Rules.NewBlockConflict(evidence), pooledEvidence{block: evidence})
+			return v.Evidence.addEvidence(v.Chain.Rules.NewBlockConflict(evidence), pooledEvidence{block: evidence})
 		})
 	case TopicVoteEvidence:
 		return message, wire.DecodeOrReject(data, func(evidence *types.VoteEvidence) error {
-			return v.Evidence.add(v.Chain.Rules.NewVoteConflict(evidence), pooledEvidence{vote: evidence})
+			return v.Evidence.addEvidence(v.Chain.Rules.NewVoteConflict(evidence), pooledEvidence{vote: evidence})
 		})
 	}
 
@@ -128,7 +128,7 @@ func (v *Validator) ValidateManifest(manifest *types.BlockManifest) (Message, er
 }
 
 func (v *Validator) validateHeader(topic string, message Message) (_ Message, err error) {
-	message.Evidence, err = v.Blocks.add(topic, message.Block)
+	message.Evidence, err = v.Blocks.addBlock(topic, message.Block)
 	return message, err
 }
 

@@ -58,7 +58,7 @@ func (p *Pool) sendAttendance(active []types.SetEntry) {
 		}
 		if !slices.Equal(groupIDs, l.sentGroupIDs) {
 			l.sentGroupIDs = groupIDs
-			p.send(l.Origin, wire.NewFrame(wire.KindAttendance, &wire.Attendance{GroupIDs: groupIDs}))
+			p.sendFrame(l.Origin, wire.NewFrame(wire.KindAttendance, &wire.Attendance{GroupIDs: groupIDs}))
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum, isUnvouched bool) 
 
 		p.relayRepairSum(r, claim)
 	}
-	p.collect(r)
+	p.collectClaims(r)
 	return nil
 }
 
@@ -90,7 +90,7 @@ func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
 	}
 }
 
-func (p *Pool) collect(r *round) {
+func (p *Pool) collectClaims(r *round) {
 	if r.isComplete {
 		return
 	}

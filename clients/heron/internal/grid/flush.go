@@ -146,9 +146,9 @@ func (p *Pool) flushIfDue(r *round) {
 	r.flushCount++
 	frame := sum.toSumFrame(r)
 	for _, collector := range p.ListForeignCollectors(r.blockSlot) {
-		p.send(collector, frame)
+		p.sendFrame(collector, frame)
 	}
-	p.collect(r)
+	p.collectClaims(r)
 }
 
 // repairIfDue helps a member with few nodes left, whose links may include no collector (GRID-REPAIR-1).

@@ -33,7 +33,7 @@ func (p *Pool) CountFrame(key types.EdKey) error {
 	frameCount := l.frames.Increment(p.getClockSlot())
 	if limit := maxFramesPerSlot * p.getSegmentLimit(); frameCount > limit && !p.isTrusted(l.Origin) {
 		err := newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", limit)
-		p.ban(l.Origin, err)
+		p.banOrigin(l.Origin, err)
 		return err
 	}
 	return nil
@@ -46,13 +46,13 @@ func newViolation(ruleID string, code rule.Code, format string, arguments ...any
 // BanIfViolation bans origin if err has rule.ErrReject.
 func (p *Pool) BanIfViolation(origin Origin, err error) {
 	if errors.Is(err, rule.ErrReject) {
-		p.ban(origin, err)
+		p.banOrigin(origin, err)
 	}
 }
 
 func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 	receive := func(subject frameSubject, apply func(*round) error) error {
-		return p.receive(subject, deferredFrame{l.Origin, len(frame.Payload), apply})
+		return p.receiveFrame(subject, deferredFrame{l.Origin, len(frame.Payload), apply})
 	}
 	switch frame.Kind {
 	case wire.KindVote:
@@ -104,8 +104,8 @@ func getVoteSubject(vote *wire.PointVote) frameSubject {
 	return frameSubject{data: &vote.Vote.Data, hasPlainVote: !vote.Vote.Commit}
 }
 
-// receive applies a decoded frame to its round, now or as soon as the round is active.
-func (p *Pool) receive(subject frameSubject, frame deferredFrame) error {
+// receiveFrame applies a decoded frame to its round, now or as soon as the round is active.
+func (p *Pool) receiveFrame(subject frameSubject, frame deferredFrame) error {
 	data := subject.data
 	if data.IsFinalize() && (subject.hasPlainVote || *data != types.NewFinalizeData(data.GetBlockPosition(), data.BlockRoot, data.SetsRoot)) {
 		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes",
@@ -148,7 +148,7 @@ func (p *Pool) answerRequest(r *round, l *link, kind byte) {
 	}
 	answer := func(frame wire.Frame) {
 		e.wasSumAnswered, e.sumAnsweredSlot = true, p.getClockSlot()
-		p.send(l.Origin, frame)
+		p.sendFrame(l.Origin, frame)
 	}
 	for _, vote := range r.submitted {
 		if vote.term.member != p.Self.Member { // The own member's sum omits a foreign signer's vote (GRID-DEVELOPMENT-1).
@@ -157,6 +157,6 @@ func (p *Pool) answerRequest(r *round, l *link, kind byte) {
 	}
 	if sum := p.sumOwnVotes(r); sum != nil {
 		answer(sum.toSumFrame(r))
-		p.collect(r)
+		p.collectClaims(r)
 	}
 }

@@ -94,12 +94,12 @@ func (p *Pool) OpenLink(origin Origin, collectorPeriod uint64) {
 		}
 		for _, vote := range r.submitted {
 			if p.isVoteRecipient(r, vote.term, l) {
-				p.send(l.Origin, wire.NewFrame(wire.KindVote, vote.term.vote))
+				p.sendFrame(l.Origin, wire.NewFrame(wire.KindVote, vote.term.vote))
 			}
 		}
 		if r.flushed != nil && !p.isOwn(origin) && l.isCollector(r.blockSlot) {
 			if sum := p.sumOwnVotes(r); sum != nil {
-				p.send(l.Origin, sum.toSumFrame(r))
+				p.sendFrame(l.Origin, sum.toSumFrame(r))
 			}
 		}
 	}
@@ -162,18 +162,18 @@ func (p *Pool) sampleLinks(count int, isMatch func(*link) bool) []*link {
 	return links[:min(count, len(links))]
 }
 
-func (p *Pool) send(to Origin, frame wire.Frame) {
+func (p *Pool) sendFrame(to Origin, frame wire.Frame) {
 	p.actions.Messages = append(p.actions.Messages, Message{to, frame})
 }
 
 func (p *Pool) sendToLinks(links []*link, frame wire.Frame) {
 	for _, l := range links {
-		p.send(l.Origin, frame)
+		p.sendFrame(l.Origin, frame)
 	}
 }
 
-// ban drops an origin and whatever rests on its word alone (GRID-BAN-1).
-func (p *Pool) ban(origin Origin, cause error) {
+// banOrigin drops an origin and the unverified claims that only it has sent (GRID-BAN-1).
+func (p *Pool) banOrigin(origin Origin, cause error) {
 	if p.isBanPending(origin) {
 		return
 	}

@@ -203,9 +203,9 @@ func (p *Pool) lowerDeadline(r *round, deadline time.Duration) {
 	}
 }
 
-// Update drops old rounds and starts those that were waiting for their sets or their slot. The
+// RunDuties drops old rounds and starts those that were waiting for their sets or their slot. The
 // owner calls it after each import, and at the start and the middle of each slot.
-func (p *Pool) Update() {
+func (p *Pool) RunDuties() {
 	p.dropExpiredRounds()
 	for _, r := range p.rounds {
 		p.activateRound(r)

@@ -82,7 +82,7 @@ func newTestGrid(t testing.TB) *testGrid {
 }
 
 func (g *testGrid) submitVote(t *testing.T, index int) {
-	fixture.Check(t, g.nodes[index].SubmitVote(getSignerOrigin(index), &wire.SubmittedVote{Vote: *g.MakeVote(g.data, uint64(index)), IsCarrier: true}))
+	fixture.CheckError(t, g.nodes[index].SubmitVote(getSignerOrigin(index), &wire.SubmittedVote{Vote: *g.MakeVote(g.data, uint64(index)), IsCarrier: true}))
 }
 
 func (g *testGrid) runFor(duration time.Duration) {
@@ -113,7 +113,8 @@ func (g *testGrid) checkCertified(t *testing.T, index int) {
 	if results := g.nodes[index].results; len(results) != 1 {
 		t.Fatalf("node %d has %d certificates, expected 1", index, len(results))
 	}
-	fixture.Check(t, transition.NewRules(g.Rules.Config, g.Rules.GenesisRoot).VerifyCertificate(g.Genesis.State.Committee, g.nodes[index].results[0].Certificate))
+	rules := transition.NewRules(g.Rules.Config, g.Rules.GenesisRoot)
+	fixture.CheckError(t, rules.VerifyCertificate(g.Genesis.State.Committee, g.nodes[index].results[0].Certificate))
 }
 
 func TestHealthyRoundCostsEachNodeAtMostTwoPairings(t *testing.T) {
@@ -202,12 +203,12 @@ func TestReconnectingWithNewKeysLeavesNothingBehind(t *testing.T) {
 		}
 		p.CloseLink(origin.Key)
 	}
-	p.Update()
+	p.RunDuties()
 	if usage := p.GetUsage(); usage.Bytes != 0 {
 		t.Fatalf("bytes=%d, expected 0", usage.Bytes)
 	}
 	g.Clock.Advance(p.Rules.Config.Slots(40))
-	p.Update()
+	p.RunDuties()
 	if len(p.positions) != 0 {
 		t.Fatalf("%d slots remain after their window, expected 0", len(p.positions))
 	}

@@ -173,7 +173,7 @@ func (p *Pool) penalizeInvalid(r *round, origin Origin, vote *wire.PointVote) {
 	if vote != nil && p.isOwn(origin) && !origin.IsSigner() {
 		p.actions.InvalidVotes = append(p.actions.InvalidVotes, vote)
 	} else {
-		p.ban(origin, newSignatureViolation(r))
+		p.banOrigin(origin, newSignatureViolation(r))
 	}
 }
 

@@ -55,6 +55,6 @@ func (p *Pool) refuseMember(member uint64) {
 func (p *Pool) sendRefusal(l *link) {
 	refusalCount := l.refusals.Increment(p.getClockSlot())
 	if refusalCount == 1 {
-		p.send(l.Origin, wire.Frame{Kind: wire.KindSumRefusal})
+		p.sendFrame(l.Origin, wire.Frame{Kind: wire.KindSumRefusal})
 	}
 }

@@ -18,7 +18,7 @@ func (g *testGrid) voteOnSegment(t *testing.T, number uint64, corrupted int) {
 		if index == corrupted {
 			vote.Signature = g.MakeVote(types.VoteData{}, uint64(index)).Signature
 		}
-		fixture.Check(t, n.SubmitVote(getSignerOrigin(index), &wire.SubmittedVote{Vote: *vote, IsCarrier: true}))
+		fixture.CheckError(t, n.SubmitVote(getSignerOrigin(index), &wire.SubmittedVote{Vote: *vote, IsCarrier: true}))
 	}
 	g.runFor(500 * time.Millisecond)
 	for index := range g.nodes {

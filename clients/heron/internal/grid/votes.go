@@ -67,7 +67,7 @@ func (p *Pool) SubmitVote(origin Origin, submitted *wire.SubmittedVote) error {
 	var err error
 	if signer := p.findSigner(origin); signer != nil && signer.groupID == vote.GroupID {
 		apply := func(r *round) error { return p.addVote(r, origin, vote, submitted.IsCarrier) }
-		err = p.receive(getVoteSubject(vote), deferredFrame{origin, ssz.GetSize(vote), apply})
+		err = p.receiveFrame(getVoteSubject(vote), deferredFrame{origin, ssz.GetSize(vote), apply})
 	} else {
 		err = newViolation("SERVE-10", rule.CodeWrongMember, "the vote is by group=%d, expected the attached group", vote.GroupID)
 	}
@@ -103,7 +103,7 @@ func (p *Pool) addVote(r *round, origin Origin, vote *wire.PointVote, isCarrier 
 	p.scheduleRelay(r, t, origin, isCarrier)
 	if !isOwnVote && !hasGroupVote(r.claims, vote.GroupID) { // A foreign signer's vote is a claim of one group (GRID-DEVELOPMENT-1).
 		r.insertClaim(t)
-		p.collect(r)
+		p.collectClaims(r)
 	}
 	return nil
 }
@@ -173,7 +173,7 @@ func (p *Pool) addOrigin(t *term, origin Origin) {
 
 func (p *Pool) sendDueReports() {
 	for len(p.reports) > 0 && p.reports[0].deadline <= p.getNow() {
-		p.send(p.reports[0].signer, wire.NewFrame(wire.KindObservedVote, p.reports[0].term.vote))
+		p.sendFrame(p.reports[0].signer, wire.NewFrame(wire.KindObservedVote, p.reports[0].term.vote))
 		p.reports = slices.Delete(p.reports, 0, 1)
 	}
 }

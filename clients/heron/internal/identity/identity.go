@@ -92,8 +92,8 @@ func (i *Identity) Sign(message []byte) types.EdSignature {
 	return types.EdSignature(ed25519.Sign(i.PrivateKey, message))
 }
 
-// Check checks a credential against the head state and --deny-members.
-func (i *Identity) Check(checker *wire.CredentialChecker) error {
+// CheckCredential checks a credential against the head state and --deny-members.
+func (i *Identity) CheckCredential(checker *wire.CredentialChecker) error {
 	checker.IsDenied = slices.Contains(i.DeniedMembers, uint(checker.Signed.Credential.Member))
 	return checker.Check(&i.Chain.Rules.Domains, i.Chain.GetView().HeadState, i.Chain.Clock.NowMs())
 }
@@ -116,12 +116,12 @@ func (i *Identity) ChooseCredential() (wire.SignedCredential, error) {
 	}
 	chosen := len(i.credentials) - 1
 	for index := range i.credentials {
-		if i.Check(&i.credentials[index]) == nil {
+		if i.CheckCredential(&i.credentials[index]) == nil {
 			chosen = index
 		}
 	}
 	checker := &i.credentials[(chosen+i.refusalCount)%len(i.credentials)]
-	return checker.Signed, i.Check(checker)
+	return checker.Signed, i.CheckCredential(checker)
 }
 
 func (i *Identity) isEpochApart(a, b int64) bool {

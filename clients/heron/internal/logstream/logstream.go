@@ -51,12 +51,12 @@ func (w *Writer) Write(record []byte) (int, error) {
 	w.queued = append(w.queued, record...)
 	if w.drained == nil {
 		w.drained = make(chan struct{})
-		go w.drain()
+		go w.drainQueue()
 	}
 	return len(record), nil
 }
 
-func (w *Writer) drain() {
+func (w *Writer) drainQueue() {
 	for {
 		w.mutex.Lock()
 		records, droppedCount, onResume := w.queued, w.unreportedCount, w.onResume

@@ -77,8 +77,8 @@ func (r *FinalityRecorder) RecordAccepted(ids []types.TransferID) {
 	}
 }
 
-// Update follows each change of the chain. Calls must not overlap.
-func (r *FinalityRecorder) Update() {
+// FollowChain follows each change of the chain. Calls must not overlap.
+func (r *FinalityRecorder) FollowChain() {
 	view := r.chain.GetView()
 	if view.IsPinPending {
 		return

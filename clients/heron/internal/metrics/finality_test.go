@@ -22,13 +22,13 @@ func TestFinalityRecorderCountsClosedSlotsAndTimesTransfers(t *testing.T) {
 	for index := range transfers {
 		recorder.RecordAccepted([]types.TransferID{fixture.GetID(&transfers[index]), fixture.GetID(&transfers[0])})
 	}
-	first := network.Extend(network.Genesis, 1, false, transfers[:6]...)[0]
-	second := network.Continue(first, transfers[6:16]...)
+	first := network.ExtendChain(network.Genesis, 1, false, transfers[:6]...)[0]
+	second := network.ContinueSlot(first, transfers[6:16]...)
 	proposal := transition.Proposal{Certificates: []*types.Certificate{network.MakeCertificate(second)}}
 	viewChange := network.ProposeAt(second, types.NewSegmentPosition(2, 1, 1), proposal)
-	fixture.Import(t, c, first, second, viewChange)
+	fixture.ImportBlocks(t, c, first, second, viewChange)
 	c.AddCertificate(network.MakeBlockProof(viewChange), viewChange.State.Committee)
-	recorder.Update()
+	recorder.FollowChain()
 	response := httptest.NewRecorder()
 	m.NewHandler().ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	for _, expected := range []string{

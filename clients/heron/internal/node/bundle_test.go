@@ -26,21 +26,21 @@ func TestUnreadableBundleIsFatalOnlyAtGenesisAndLeaksNoSecret(t *testing.T) {
 	if err := applyBundle(t.Context(), c, location); err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), "/bundle") {
 		t.Fatalf("error=%v, expected one with the path and no secret", err)
 	}
-	fixture.Import(t, c.Chain, network.Extend(network.Genesis, 1, false)...)
-	fixture.Check(t, applyBundle(t.Context(), c, location))
+	fixture.ImportBlocks(t, c.Chain, network.ExtendChain(network.Genesis, 1, false)...)
+	fixture.CheckError(t, applyBundle(t.Context(), c, location))
 }
 
 func TestErrorPageIsFatalOnlyAtGenesis(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "bundle")
-	fixture.Check(t, os.WriteFile(path, []byte("<html>Service unavailable</html>"), 0o600))
+	fixture.CheckError(t, os.WriteFile(path, []byte("<html>Service unavailable</html>"), 0o600))
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	c := &core.Core{Options: core.Options{Chain: network.OpenChain(t, vfs.NewMem(), chain.Options{})}}
 	c.Fetcher = syncer.NewFetcher(syncer.NewMachine(syncer.Options{Chain: c.Chain}), nil)
 	if err := applyBundle(t.Context(), c, path); err == nil {
 		t.Fatal("error=nil at genesis, expected a decoding error")
 	}
-	fixture.Import(t, c.Chain, network.Extend(network.Genesis, 1, false)...)
-	fixture.Check(t, applyBundle(t.Context(), c, path))
+	fixture.ImportBlocks(t, c.Chain, network.ExtendChain(network.Genesis, 1, false)...)
+	fixture.CheckError(t, applyBundle(t.Context(), c, path))
 }
 
 func TestDownloadWithoutProgressEnds(t *testing.T) {

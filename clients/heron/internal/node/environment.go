@@ -13,7 +13,7 @@ import (
 )
 
 // SendOnLink implements core.Environment.
-func (n *node) SendOnLink(key types.EdKey, frame wire.Frame) { n.direct.Links.Send(key, frame) }
+func (n *node) SendOnLink(key types.EdKey, frame wire.Frame) { n.direct.Links.SendFrame(key, frame) }
 
 // BanOrigin implements core.Environment.
 func (n *node) BanOrigin(origin grid.Origin, cause error) { n.direct.BanOrigin(origin, cause) }

@@ -31,7 +31,7 @@ func (n *node) registerGauges() {
 		return float64(position.GetSlot())
 	})
 	add("beacon_current_justified_epoch", "The epoch of the head's justified slot.", func() float64 {
-		return float64(c.Config.Epoch(c.Chain.GetView().Head.Header.JustifiedPosition.GetSlot()))
+		return float64(c.Config.GetEpoch(c.Chain.GetView().Head.Header.JustifiedPosition.GetSlot()))
 	})
 	add("beacon_current_active_validators", "Validators of the head's active set.", func() (count float64) {
 		head := &c.Chain.GetView().HeadState.Core

@@ -27,14 +27,14 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
 	go wake.RunOnSignals(ctx, c.Pool.VerifyDueBatches, &signals.Batches, &signals.Slot)
-	go wake.CallOnSignals(ctx, n.finality.Update, &signals.Chain)
-	go wake.RunOnSignals(ctx, c.Signers.Update, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.CallOnSignals(ctx, n.finality.FollowChain, &signals.Chain)
+	go wake.RunOnSignals(ctx, c.Signers.UpdateSigners, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
 	go wake.CallOnSignals(ctx, func() { n.startTimeRequests(ctx) }, &signals.Tick, &signals.Signers, &signals.LivePeers)
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.RunOnSignals(ctx, c.Pusher.GossipUncertified, &signals.Pushes)
 	go wake.RunOnSignals(ctx, c.Links.RepairPushes, &signals.Pushes)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
-	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Chain, &signals.Routes)
+	go wake.RunOnSignals(ctx, c.Builder.PrepareProposal, &signals.Tick, &signals.Chain, &signals.Routes)
 	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)
 	go wake.RunOnSignals(ctx, func() time.Duration { return n.startSyncTasks(ctx) }, &signals.SyncTasks, &signals.State, &signals.Signers)
 	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Slot)
@@ -91,7 +91,7 @@ func (n *node) sendTick(isNewSlot bool) {
 		n.core.Signals.Slot.Notify()
 	}
 	n.core.Signals.Tick.Notify()
-	n.core.Votes.Update()
+	n.core.Votes.RunDuties()
 	n.core.Links.SendPings()
 	n.core.Links.RelayClocks()
 	n.ScheduleParts()
@@ -119,7 +119,7 @@ func (n *node) startSyncTasks(ctx context.Context) time.Duration {
 			return wait
 		}
 		go func() {
-			n.core.Sync.CompleteTask(task, n.core.Fetcher.Run(ctx, task))
+			n.core.Sync.CompleteTask(task, n.core.Fetcher.RunTask(ctx, task))
 			n.core.Signals.SyncTasks.Notify()
 		}()
 	}

@@ -164,7 +164,7 @@ func (n *node) createPorts(flags *config.Config, bootNodes []wire.PeerEntry) (er
 		Core: n.core, Identity: n.identity, Book: book, Logger: n.logger, Faults: n.faults, Metrics: n.metrics,
 		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.Port), TargetPeers: int(flags.TargetPeers),
 		MaxPeers: int(flags.MaxPeers), ServeRate: flags.ServeRate,
-		IsMaxPeersDefault: flags.IsMaxPeersDefault, OnDuplicateHint: func(address string) { n.direct.Duplicates.Probe(address) },
+		IsMaxPeersDefault: flags.IsMaxPeersDefault, OnDuplicateHint: func(address string) { n.direct.Duplicates.ProbeAddress(address) },
 		BootNodes: slices.DeleteFunc(bootNodes, func(entry wire.PeerEntry) bool { return entry.PublicKey == n.identity.PublicKey }),
 	})
 	if err != nil {

@@ -75,7 +75,7 @@ func openChain(options Options, network *config.Network, logger *slog.Logger) (*
 			return nil, err
 		}
 		genesisState = genesis.State
-		chain.Initialize(database, &genesis.Config, genesis.State, genesis.Block)
+		chain.InitializeStore(database, &genesis.Config, genesis.State, genesis.Block)
 	}
 	stored := database.GetNetwork()
 	if err := CheckGenesisRoot("the store has", stored.GenesisHeader.Root(), network); err != nil {

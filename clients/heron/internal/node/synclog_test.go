@@ -16,7 +16,7 @@ import (
 
 func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 21, true)
+	blocks := network.ExtendChain(network.Genesis, 21, true)
 	pin := &store.Pin{Root: blocks[7].Root, Epoch: 1}
 	pinAttributes := fmt.Sprintf(` wait_reason="the epoch of --wss-checkpoint is not finalized yet on this node's chain" pin_root=%s pin_epoch=1`, pin.Root)
 	for _, testCase := range []struct {
@@ -25,7 +25,7 @@ func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 		expectedAttributes string
 	}{{nil, 0, ""}, {pin, 0, pinAttributes}, {pin, 8, pinAttributes}, {pin, 21, ""}} {
 		opened := network.OpenChain(t, vfs.NewMem(), chain.Options{Pin: testCase.pin})
-		fixture.Import(t, opened, blocks[:testCase.blockCount]...)
+		fixture.ImportBlocks(t, opened, blocks[:testCase.blockCount]...)
 		var output strings.Builder
 		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), opened, syncer.Progress{Phase: syncer.PhaseBlocks}, 3)
 		if expectedSuffix := "peers=3" + testCase.expectedAttributes + "\n"; !strings.HasSuffix(output.String(), expectedSuffix) {

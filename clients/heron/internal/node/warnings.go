@@ -51,7 +51,7 @@ func (w *warner) checkConditions(credentialExpiry uint64) {
 	view, clockSlot := w.core.Chain.GetView(), w.core.Chain.GetClockSlot()
 	head := &view.HeadState.Core
 	w.warnIf(view.IsUpgradeScheduled(), "an upgrade is scheduled to a protocol version that this program lacks",
-		"version", head.UpgradeVersion, "epoch", w.core.Config.Epoch(head.UpgradeSlot), "highest_version", types.HighestVersion)
+		"version", head.UpgradeVersion, "epoch", w.core.Config.GetEpoch(head.UpgradeSlot), "highest_version", types.HighestVersion)
 	if !w.core.IsReady() {
 		return
 	}

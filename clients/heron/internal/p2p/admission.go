@@ -14,7 +14,7 @@ import (
 // handleHello checks a peer's Hello, and refuses a peer of another network (NET-SESSION-2).
 func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	if err := n.Identity.BuildHello().CheckSameNetwork(hello); err != nil {
-		n.refuse(s, err)
+		n.refuseSession(s, err)
 		return
 	}
 	s.mutex.Lock()
@@ -22,7 +22,8 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 		defer close(s.hasHello)
 	} else if s.info.member != hello.Credential.Credential.Member {
 		s.mutex.Unlock()
-		n.refuse(s, rule.NewError("CRED-1", rule.CodeWrongSubject, "the key already has a session for another member than %d", hello.Credential.Credential.Member))
+		n.refuseSession(s, rule.NewError("CRED-1", rule.CodeWrongSubject, "the key already has a session for another member than %d",
+			hello.Credential.Credential.Member))
 		return
 	}
 	s.credential = &wire.CredentialChecker{Signed: hello.Credential, Role: wire.RoleNode, Subject: s.key}
@@ -37,7 +38,7 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	}
 }
 
-func (n *Network) refuse(s *session, cause error) {
+func (n *Network) refuseSession(s *session, cause error) {
 	n.Logger.Warn("refusing a peer", "peer", types.FormatHex(s.key[:]), "error", cause)
 	n.dialer.delayDial(s.key, false)
 	go n.sendGoodbye(s, wire.NewGoodbye(cause))
@@ -51,7 +52,7 @@ func (n *Network) checkCredential(s *session) {
 		s.mutex.Unlock()
 		return
 	}
-	err := n.Identity.Check(s.credential)
+	err := n.Identity.CheckCredential(s.credential)
 	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
 	if err == nil && !wasAuthenticated && s.info.member != n.Identity.Member && n.scores.isMemberRefused(s.info.member, s.info.clientName, time.Now()) {
 		s.mutex.Unlock()
@@ -88,14 +89,14 @@ func (n *Network) checkCredential(s *session) {
 	s.mutex.Unlock()
 	switch {
 	case err != nil && !isUnverified && !isProbed:
-		n.refuse(s, err)
+		n.refuseSession(s, err)
 	case err == nil && !wasAuthenticated:
-		n.admit(s, entry)
+		n.admitPeer(s, entry)
 	}
 }
 
-// admit starts to serve a newly authenticated peer.
-func (n *Network) admit(s *session, entry wire.PeerEntry) {
+// admitPeer starts to serve a newly authenticated peer.
+func (n *Network) admitPeer(s *session, entry wire.PeerEntry) {
 	n.dismissExcessPeer(entry.Member)
 	n.recordEntry(s, entry)
 	s.requestStatus()
@@ -166,7 +167,7 @@ func (n *Network) checkSessions() time.Duration {
 	n.recordActiveMembers()
 	for _, s := range n.listSessions() {
 		if n.Faults.IsBlocked(s.key) {
-			n.disconnect(s)
+			n.disconnectSession(s)
 		} else {
 			n.checkCredential(s)
 		}

@@ -36,7 +36,7 @@ func (n *Network) recordActiveMembers() {
 // isDeparting reports whether a credential that fails CRED-3 is a departing peer's.
 func (n *Network) isDeparting(checker wire.CredentialChecker) bool {
 	checker.MayBeInactive = true
-	if n.Identity.Check(&checker) != nil {
+	if n.Identity.CheckCredential(&checker) != nil {
 		return false
 	}
 	n.recordActiveMembers()

@@ -33,13 +33,13 @@ func TestRemovedMemberDepartsOnlyWhileTheNodeStaysReady(t *testing.T) {
 			}
 		}
 		operation := types.Operation{Kind: types.KindRemoveMember, ExpirySlot: 9, Payload: ssz.Marshal(&types.RemoveMember{Member: 2})}
-		removal := keys.Propose(keys.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{keys.SignOperation(operation, "member", 0, 1, 2)}})
-		fixture.Import(t, c.Chain, removal)
+		removal := keys.ProposeBlock(keys.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{keys.SignOperation(operation, "member", 0, 1, 2)}})
+		fixture.ImportBlocks(t, c.Chain, removal)
 		checkDeparting("unfinalized", isReadyAtRemoval, isReadyAtRemoval)
-		blocks := keys.Extend(removal, 2, true)
-		fixture.Import(t, c.Chain, blocks...)
+		blocks := keys.ExtendChain(removal, 2, true)
+		fixture.ImportBlocks(t, c.Chain, blocks...)
 		checkDeparting("finalized", true, isReadyAtRemoval)
-		fixture.Import(t, c.Chain, keys.Extend(blocks[1], 5, true)...)
+		fixture.ImportBlocks(t, c.Chain, keys.ExtendChain(blocks[1], 5, true)...)
 		c.Sync.Tick() // The clock's step ends readiness.
 		checkDeparting("after syncing again", true, false)
 	}

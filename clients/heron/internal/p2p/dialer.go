@@ -94,7 +94,7 @@ func (d *dialer) startDial(ctx context.Context, request dialRequest) {
 	d.dialing[key] = request
 	d.dialMutex.Unlock()
 	go func() {
-		s, err := d.connect(ctx, &request.entry)
+		s, err := d.connectPeer(ctx, &request.entry)
 		if err == nil {
 			s.isExtra.Store(request.isExtra)
 		} else {
@@ -114,7 +114,7 @@ func (d *dialer) startDial(ctx context.Context, request dialRequest) {
 	}()
 }
 
-func (d *dialer) connect(ctx context.Context, entry *wire.PeerEntry) (*session, error) {
+func (d *dialer) connectPeer(ctx context.Context, entry *wire.PeerEntry) (*session, error) {
 	id := ToPeerID(entry.PublicKey)
 	var addresses []string
 	for _, known := range []*wire.PeerEntry{entry, d.Book.FindConfirmed(entry.PublicKey)} {

@@ -102,7 +102,7 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(maxGossipMessageBytes),
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)),
-		pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
+		pubsub.WithDefaultValidator(g.validateMessage, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
 		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool {
 			_, isGossipPeer := g.findGossipMember(id)
 			return isGossipPeer
@@ -169,7 +169,7 @@ func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
 	return nil
 }
 
-func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
+func (g *gossipRouter) validateMessage(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
 	if received.ValidatorData != nil { // Publish takes only validated messages.
 		return pubsub.ValidationAccept
 	}
@@ -187,7 +187,7 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	switch {
 	case errors.Is(err, rule.ErrReject):
 		g.Metrics.CountGossip(topic, metrics.ResultReject)
-		g.penalize(key, minorPenalty, err)
+		g.penalizePeer(key, minorPenalty, err)
 		return pubsub.ValidationReject
 	case err != nil:
 		g.Metrics.CountGossip(topic, metrics.ResultIgnore)

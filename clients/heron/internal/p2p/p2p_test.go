@@ -10,7 +10,7 @@ import (
 func TestPenaltyDecaysAndBanExpires(t *testing.T) {
 	table, key, start := scoreTable{slotDuration: time.Second, entries: map[types.EdKey]*score{}}, types.EdKey{1}, time.Unix(0, 0)
 	later := start.Add(time.Second)
-	if table.add(key, 0, "", 90, start) || table.add(key, 0, "", 10, later) || !table.add(key, 0, "", 10, later) {
+	if table.addPenalty(key, 0, "", 90, start) || table.addPenalty(key, 0, "", 10, later) || !table.addPenalty(key, 0, "", 10, later) {
 		t.Fatal("expected a ban at 109 and none at 90 or 99")
 	}
 	if !table.isBanned(key, later.Add(31*time.Second)) || table.isBanned(key, later.Add(32*time.Second)) {

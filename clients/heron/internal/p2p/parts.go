@@ -67,7 +67,7 @@ func (n *Network) handlePartSet(s *session, kind byte, set *wire.PartSet) {
 	isFlood := s.partSets.Increment(clockSlot) == maxReceivedPartSets+1
 	s.mutex.Unlock()
 	if isFlood {
-		n.penalize(s.key, minorPenalty, rule.NewError("PART-VERIFY-1", rule.CodeTooManyPartSets, "more than %d PartSet frames in slot=%d",
+		n.penalizePeer(s.key, minorPenalty, rule.NewError("PART-VERIFY-1", rule.CodeTooManyPartSets, "more than %d PartSet frames in slot=%d",
 			maxReceivedPartSets, clockSlot))
 	}
 }

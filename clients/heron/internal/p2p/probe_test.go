@@ -43,20 +43,20 @@ func (noCleanupTB) Cleanup(func()) {}
 // newLoopbackNode returns a node whose credential names member and is signed with the key of keyRole.
 func newLoopbackNode(t *testing.T, keys *fixture.Network, member uint64, keyRole string, blocks []*fixture.Node) *loopbackNode {
 	n, opened := new(loopbackNode), keys.OpenChain(noCleanupTB{t}, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, opened, blocks...)
+	fixture.ImportBlocks(t, opened, blocks...)
 	credential := wire.Credential{Member: member, Role: wire.RoleNode, Subject: keys.GetPublicKey("node", member), ExpiryTime: math.MaxUint64}
 	signed := &wire.SignedCredential{Credential: credential, Signature: fixture.Sign(keys.GetKey(keyRole, member), keys.Rules.Domains.Credential, &credential)}
 	path := filepath.Join(t.TempDir(), "credential")
-	fixture.Check(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n", ssz.Marshal(signed)), 0o600))
+	fixture.CheckError(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n", ssz.Marshal(signed)), 0o600))
 	own, err := identity.New(identity.Options{Chain: opened.Reader, PrivateKey: keys.GetKey("node", member), CredentialPath: path, AdvertiseHost: "127.0.0.1"})
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	n.Network, err = New(Options{
 		Core: core.New(core.Options{Chain: opened, Environment: n, IsSyncAssumed: true}), Identity: own, Book: addressbook.New(own.PublicKey, member, nil),
 		Logger: slog.New(slog.DiscardHandler), Faults: new(faults.Injector), Metrics: metrics.New(), ListenAddress: "127.0.0.1:0", MaxPeers: 8, ServeRate: 1 << 30,
 	})
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	t.Cleanup(func() { _ = n.host.Close() })
-	fixture.Check(t, n.Listen(t.Context()))
+	fixture.CheckError(t, n.Listen(t.Context()))
 	return n
 }
 
@@ -73,7 +73,7 @@ func TestProbeKeepsOnlyAPeerWithLaterFinality(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			keys := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-			blocks := keys.Extend(keys.Genesis, 6, testCase.isCertified)
+			blocks := keys.ExtendChain(keys.Genesis, 6, testCase.isCertified)
 			n, peer := newLoopbackNode(t, keys, 0, "member", nil), newLoopbackNode(t, keys, testCase.member, testCase.keyRole, blocks)
 			n.probes.statusTimeout = probeTimeout // The test must not depend on the machine's load.
 			if testCase.isReady {
@@ -82,7 +82,7 @@ func TestProbeKeepsOnlyAPeerWithLaterFinality(t *testing.T) {
 			if n.Core.IsReady() != testCase.isReady {
 				t.Fatalf("expected is_ready=%t before the dial", testCase.isReady)
 			}
-			outbound, err := peer.dialer.connect(t.Context(), new(n.Identity.BuildHello().ToEntry(n.Identity.PublicKey)))
+			outbound, err := peer.dialer.connectPeer(t.Context(), new(n.Identity.BuildHello().ToEntry(n.Identity.PublicKey)))
 			if outbound == nil {
 				t.Fatal(err)
 			}
@@ -98,7 +98,7 @@ func TestProbeKeepsOnlyAPeerWithLaterFinality(t *testing.T) {
 			if testCase.isCertified {
 				n.checkSessions()
 				task, _ := n.Core.Sync.NextTask()
-				n.Core.Fetcher.Run(ctx, task)
+				n.Core.Fetcher.RunTask(ctx, task)
 				if head := n.Core.Chain.GetView().Head; head.Root != blocks[5].Root {
 					t.Fatalf("head slot=%d, expected 6", head.Header.Position)
 				}

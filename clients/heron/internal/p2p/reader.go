@@ -53,7 +53,7 @@ func (n *Network) readSession(stream network.Stream) {
 			})
 		case kind == wire.KindReplacedEntry && hasHello:
 			err = ssz.DecodeThen(payload, func(entry *wire.PeerEntry) error { return n.handleReplacedEntry(s, entry) })
-		case kind == wire.KindLooseCertificate && hasHello:
+		case kind == wire.KindUnincludedCertificate && hasHello:
 			err = ssz.DecodeThen(payload, func(certificate *types.Certificate) error {
 				n.handleCertificate(s, certificate)
 				return nil
@@ -145,7 +145,8 @@ func (n *Network) handleStatus(s *session, status *wire.Status) {
 		n.Core.Signals.Discovery.Notify()
 	}
 	if isFlood {
-		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", rule.CodeTooManyStatuses, "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
+		n.penalizePeer(s.key, minorPenalty,
+			rule.NewError("NET-SCORE-1", rule.CodeTooManyStatuses, "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
 	}
 }
 
@@ -176,5 +177,5 @@ func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
 		n.handleRefusal(s)
 	}
 	n.dialer.delayDial(s.key, s.getInfo().isOutbound && goodbye.Reason == wire.ReasonTooManyPeers)
-	n.disconnect(s)
+	n.disconnectSession(s)
 }

@@ -34,7 +34,7 @@ const (
 // errResponseComplete stops reading a response that has given all that is needed.
 var errResponseComplete = errors.New("the response is complete")
 
-func acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
+func acquireSemaphore(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
 	select {
 	case semaphore <- struct{}{}:
 		return func() { <-semaphore }, nil
@@ -74,7 +74,7 @@ func (*Network) RunParallel(workers []func()) {
 
 // Request implements syncer.Network.
 func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
-	err := n.request(ctx, key, request, handle)
+	err := n.sendRequest(ctx, key, request, handle)
 	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
 		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", request.Kind, os.ErrDeadlineExceeded)
 	}
@@ -84,7 +84,7 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Fra
 	return err
 }
 
-func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
+func (n *Network) sendRequest(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
 	s := n.findSession(key)
 	if s == nil {
 		return wire.ErrDisconnected
@@ -93,7 +93,7 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 	if request.Kind == wire.RequestTime { // A signer waits for it, however slow the link is (REQ-TIME-2).
 		timeout = max(n.Core.Config.Slots(32), 30*time.Second)
 	} else {
-		release, err := acquire(ctx, s.requests)
+		release, err := acquireSemaphore(ctx, s.requests)
 		if err != nil {
 			return err
 		}
@@ -225,7 +225,7 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 	}
 	member := s.getInfo().member
 	for _, semaphore := range []chan struct{}{s.activeResponses, n.server.memberWorkers[member], n.server.workers} {
-		release, err := acquire(s.ctx, semaphore)
+		release, err := acquireSemaphore(s.ctx, semaphore)
 		if err != nil {
 			return err
 		}

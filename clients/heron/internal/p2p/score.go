@@ -40,8 +40,8 @@ type scoreTable struct {
 	entries      map[types.EdKey]*score
 }
 
-// add reports whether the penalty starts a ban.
-func (t *scoreTable) add(key types.EdKey, member uint64, client string, penalty int, now time.Time) bool {
+// addPenalty reports whether the penalty starts a ban.
+func (t *scoreTable) addPenalty(key types.EdKey, member uint64, client string, penalty int, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.entries, func(_ types.EdKey, entry *score) bool {
@@ -96,13 +96,13 @@ func (n *Network) isRefused(key types.EdKey) bool {
 	return n.scores.isBanned(key, time.Now()) || n.Faults.IsBlocked(key)
 }
 
-func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
+func (n *Network) penalizePeer(key types.EdKey, penalty int, cause error) {
 	n.Logger.Debug("penalizing a peer", "peer", types.FormatHex(key[:]), "penalty", penalty, "error", cause)
 	member, client := uint64(unknownMember), ""
 	if s := n.findSession(key); s != nil && s.getInfo().trust == trustAuthenticated {
 		member, client = s.getInfo().member, s.getInfo().clientName
 	}
-	isNewlyBanned := n.scores.add(key, member, client, penalty, time.Now())
+	isNewlyBanned := n.scores.addPenalty(key, member, client, penalty, time.Now())
 	if !isNewlyBanned {
 		return
 	}
@@ -114,4 +114,4 @@ func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
 }
 
 // Ban implements syncer.Network.
-func (n *Network) Ban(key types.EdKey, cause error) { n.penalize(key, banPenalty, cause) }
+func (n *Network) Ban(key types.EdKey, cause error) { n.penalizePeer(key, banPenalty, cause) }

@@ -21,23 +21,23 @@ func TestCertificateIsValidAfterTheClockIsSetBack(t *testing.T) {
 	seed := make([]byte, ed25519.SeedSize)
 	nodeKey := ed25519.NewKeyFromSeed(seed)
 	key, err := crypto.UnmarshalEd25519PrivateKey(nodeKey)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	id := ToPeerID(types.EdKey(nodeKey[ed25519.SeedSize:]))
 	own, err := newSecurity(key, id)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		standard, err := libp2ptls.New(libp2ptls.ID, key, nil)
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		connect := func(client, server sec.SecureTransport, expectedPeer peer.ID) error {
 			clientEnd, serverEnd := net.Pipe()
 			defer clientEnd.Close()
-			fixture.Check(t, clientEnd.SetDeadline(time.Now().Add(handshakeTimeout)))
+			fixture.CheckError(t, clientEnd.SetDeadline(time.Now().Add(handshakeTimeout)))
 			go func() { _, _ = server.SecureInbound(t.Context(), serverEnd, "") }()
 			_, err := client.SecureOutbound(t.Context(), clientEnd, expectedPeer)
 			return err
 		}
-		fixture.Check(t, connect(standard, own, id))
-		fixture.Check(t, connect(own, standard, id))
+		fixture.CheckError(t, connect(standard, own, id))
+		fixture.CheckError(t, connect(own, standard, id))
 		if connect(own, standard, ToPeerID(types.EdKey{1})) == nil {
 			t.Fatal("error=nil for a server with another key, expected a refusal")
 		}

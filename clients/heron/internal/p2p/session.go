@@ -164,7 +164,7 @@ func (n *Network) getSession(connection network.Conn) *session {
 			queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
-		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnect(s) })
+		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnectSession(s) })
 		n.sessions[key] = s
 		go n.writeSessionFrames(s)
 	}
@@ -181,7 +181,7 @@ func getSource(connection network.ConnMultiaddrs) socket.Source {
 	return socket.GetSource(ip)
 }
 
-func (n *Network) disconnect(s *session) {
+func (n *Network) disconnectSession(s *session) {
 	if s.ctx.Err() == nil {
 		_ = n.host.Network().ClosePeer(ToPeerID(s.key))
 		n.dropIfDisconnected(ToPeerID(s.key))
@@ -226,12 +226,12 @@ func (n *Network) sendGoodbye(s *session, goodbye *wire.Goodbye) {
 		for s.ctx.Err() == nil && !s.hasWriter() {
 			time.Sleep(10 * time.Millisecond)
 		}
-		s.broadcast(appendFrame(nil, wire.KindGoodbye, goodbye))
+		s.writeToStreams(appendFrame(nil, wire.KindGoodbye, goodbye))
 	}()
 	select {
 	case <-s.ctx.Done():
 	case <-time.After(goodbyeTimeout):
-		n.disconnect(s)
+		n.disconnectSession(s)
 	}
 }
 

@@ -61,9 +61,9 @@ func TestReadyNodePresentsItsNextCredentialOnlyToThePeerThatRefused(t *testing.T
 		return wire.SignedCredential{Credential: credential, Signature: fixture.Sign(keys.GetKey(keyRole, 0), keys.Rules.Domains.Credential, &credential)}
 	}
 	current, next, path := signCredential("member"), signCredential("rotated"), filepath.Join(t.TempDir(), "credential")
-	fixture.Check(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n%x\n", ssz.Marshal(&current), ssz.Marshal(&next)), 0o600))
+	fixture.CheckError(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n%x\n", ssz.Marshal(&current), ssz.Marshal(&next)), 0o600))
 	own, err := identity.New(identity.Options{Chain: c.Chain.Reader, PrivateKey: keys.GetKey("node", 0), CredentialPath: path})
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	refusing := &session{key: types.EdKey{1}}
 	refusing.presented.Store(&current)
 	// The end of the bubble discards the timer of the next dial.

@@ -38,8 +38,8 @@ func appendFrame(frames []byte, kind byte, message any) []byte {
 	return append(frames, wire.EncodeFrames(wire.NewFrame(kind, message))...)
 }
 
-// broadcast writes encoded frames to all of this node's session streams.
-func (s *session) broadcast(frames []byte) {
+// writeToStreams writes encoded frames to all of this node's session streams.
+func (s *session) writeToStreams(frames []byte) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.writers = slices.DeleteFunc(s.writers, func(stream network.Stream) bool {
@@ -94,7 +94,7 @@ func (n *Network) writeSessionFrames(s *session) {
 			}
 			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(status))
 			if certificate := n.Core.FindStatusCertificate(); certificate != nil {
-				frames = appendFrame(frames, wire.KindLooseCertificate, certificate)
+				frames = appendFrame(frames, wire.KindUnincludedCertificate, certificate)
 			}
 			// The Hello that replaced the entry may have overtaken the opening of its connection's writer.
 			if entry := s.replacedEntry.Load(); entry != nil && (entry != sentEntry || hasNewWriter) {
@@ -102,7 +102,7 @@ func (n *Network) writeSessionFrames(s *session) {
 			}
 		}
 		if len(frames) > 0 {
-			s.broadcast(frames)
+			s.writeToStreams(frames)
 		}
 	}
 }

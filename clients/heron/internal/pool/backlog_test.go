@@ -40,7 +40,7 @@ func TestLimitsFallWhileBlocksLeaveOutABacklog(t *testing.T) {
 	p.Submit(own)
 	var forwardedCounts, builtCounts []int
 	importAndCount := func(blocks ...*fixture.Node) *fixture.Node {
-		fixture.Import(t, p.chain, blocks...)
+		fixture.ImportBlocks(t, p.chain, blocks...)
 		slot := p.chain.GetCurrentSlot() + 1
 		p.ReceiveBatch(0, &wire.TransferBatch{Slot: slot, Transfers: network.MakeTransfers(2, nil, 10, 1)})
 		built, _ := p.SelectTransfers(Selection{Prefix: NewPrefix(p.chain.GetView().HeadState), Slot: slot, Limit: 2000})
@@ -48,10 +48,10 @@ func TestLimitsFallWhileBlocksLeaveOutABacklog(t *testing.T) {
 		builtCounts = append(builtCounts, len(built))
 		return blocks[len(blocks)-1]
 	}
-	empty := importAndCount(network.Extend(network.Genesis, 3, false)...)
-	empty = importAndCount(network.Extend(empty, 1, false)...)
-	importAndCount(network.Extend(empty, 1, false, own[:256]...)...)
-	importAndCount(network.Extend(empty, 2, false)...) // An orphaned block counts for nothing.
+	empty := importAndCount(network.ExtendChain(network.Genesis, 3, false)...)
+	empty = importAndCount(network.ExtendChain(empty, 1, false)...)
+	importAndCount(network.ExtendChain(empty, 1, false, own[:256]...)...)
+	importAndCount(network.ExtendChain(empty, 2, false)...) // An orphaned block counts for nothing.
 	if !slices.Equal(forwardedCounts, []int{1900, 256, 512, 256}) || !slices.Equal(builtCounts, []int{1910, 266, 522, 266}) {
 		t.Fatalf("forwarded counts=%v and built counts=%v, expected 1900, 256, 512 and 256, and 10 candidates more", forwardedCounts, builtCounts)
 	}

@@ -25,7 +25,7 @@ type candidateList struct {
 
 // listAt returns the candidates with nonce.
 func (l *candidateList) listAt(nonce uint64) []candidate {
-	start := l.search(nonce)
+	start := l.searchNonce(nonce)
 	end := start
 	for end < len(l.items) && l.items[end].Transfer.Nonce == nonce {
 		end++
@@ -33,7 +33,7 @@ func (l *candidateList) listAt(nonce uint64) []candidate {
 	return l.items[start:end]
 }
 
-func (l *candidateList) search(nonce uint64) int {
+func (l *candidateList) searchNonce(nonce uint64) int {
 	return sort.Search(len(l.items), func(i int) bool { return l.items[i].Transfer.Nonce >= nonce })
 }
 
@@ -80,7 +80,7 @@ func (s *candidateSet) getUsage(key quotaKey) *quotaUsage {
 	return s.usages[key]
 }
 
-func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
+func (s *candidateSet) findCandidate(transfer *types.Transfer, key *types.EdKey) *candidate {
 	if list := s.lists[transfer.GetSender()]; list != nil && list.key == *key {
 		competitors := list.listAt(transfer.Nonce)
 		for i := range competitors {
@@ -92,12 +92,12 @@ func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candida
 	return nil
 }
 
-// admit reports whether a forwarded transfer is new and within the forwarding member's quota. It raises the slot of a duplicate.
-func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, slot uint64, usage *quotaUsage) bool {
+// admitTransfer reports whether a forwarded transfer is new and within the forwarding member's quota. It raises the slot of a duplicate.
+func (s *candidateSet) admitTransfer(transfer *types.Transfer, account *types.Account, slot uint64, usage *quotaUsage) bool {
 	if transfer.Nonce < account.Nonce {
 		return false
 	}
-	if duplicate := s.find(transfer, &account.PublicKey); duplicate != nil {
+	if duplicate := s.findCandidate(transfer, &account.PublicKey); duplicate != nil {
 		duplicate.slot = max(duplicate.slot, slot)
 		return false
 	}
@@ -105,15 +105,15 @@ func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, s
 	return usage.receivedCount <= memberQuotaBlocks*s.blockLimit && usage.invalidCount < maxInvalidSignatures
 }
 
-// add merges one sender's transfers, in any order, into its list.
-func (s *candidateSet) add(added []candidate, account *types.Account) {
+// addCandidates merges one sender's transfers, in any order, into its list.
+func (s *candidateSet) addCandidates(added []candidate, account *types.Account) {
 	compareNonces := func(a, b candidate) int { return cmp.Compare(a.Transfer.Nonce, b.Transfer.Nonce) }
 	sender := added[0].Transfer.GetSender()
 	if s.lists[sender] == nil {
 		s.lists[sender] = &candidateList{member: account.Member, key: account.PublicKey}
 	}
 	list := s.lists[sender]
-	start := list.search(slices.MinFunc(added, compareNonces).Transfer.Nonce)
+	start := list.searchNonce(slices.MinFunc(added, compareNonces).Transfer.Nonce)
 	items := append(list.items, added...)
 	slices.SortStableFunc(items[start:], compareNonces)
 	kept, firstCompetitor := items[:start], start
@@ -146,7 +146,7 @@ func (s *candidateSet) dropIncluded(head *state.State) {
 		if account := head.GetAccount(sender); account == nil || account.PublicKey != list.key || account.Member != list.member {
 			s.setItems(sender, nil)
 		} else {
-			s.setItems(sender, list.items[list.search(account.Nonce):])
+			s.setItems(sender, list.items[list.searchNonce(account.Nonce):])
 		}
 	}
 }
@@ -204,7 +204,7 @@ func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arriv
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		transfer, lowerCount := &a.transfer.Transfer, 0
 		if list := s.lists[transfer.GetSender()]; list != nil {
-			lowerCount = list.search(transfer.Nonce)
+			lowerCount = list.searchNonce(transfer.Nonce)
 		}
 		shares[transfer.GetSender()]--
 		return shares[transfer.GetSender()] < lowerCount

@@ -62,7 +62,7 @@ func (p *Pool) keepHeldTransfers(block *types.Block) {
 		}
 	}
 	for sender, added := range bySender {
-		p.candidates.add(added, p.contested.parent.GetAccount(sender))
+		p.candidates.addCandidates(added, p.contested.parent.GetAccount(sender))
 	}
 }
 

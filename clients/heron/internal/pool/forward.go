@@ -74,7 +74,7 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 		limit := p.getForwardLimit(request)
 		reservedCount := request.ReservedCount * limit / p.chain.GetBlockLimit()
 		for _, q := range p.unsent {
-			// If the previous slot is missed, later nonces are useless without these, so they keep their room.
+			// If the previous slot is missed, later nonces are not includable without these, so they keep their room.
 			if !request.IsResendDue {
 				limit -= q.progress.countDeferred()
 			}

@@ -19,7 +19,7 @@ func newTestPoolOfVersion(t *testing.T, version types.Version) *testPool {
 
 // makePayment returns a transfer to account 0 with a writer, a checked height and a fixed reference.
 func (p *testPool) makePayment(sender uint64, previous *types.SignedTransfer, writer, checkedHeight uint64) types.SignedTransfer {
-	return p.resign(p.MakeTransfers(sender, previous, 1, 5)[0], "account", func(transfer *types.Transfer) {
+	return p.signEdited(p.MakeTransfers(sender, previous, 1, 5)[0], "account", func(transfer *types.Transfer) {
 		transfer.SenderWord, transfer.RecipientWord, transfer.Reference = sender|writer<<32, checkedHeight<<32, types.Reference{1}
 	})
 }
@@ -37,11 +37,11 @@ func TestDuplicateIsHeldAndIncludedLikeAnyTransfer(t *testing.T) {
 	p.checkStatuses(p.Submit(payments), "pending", "pending")
 	p.losePower()
 	p.checkSelected(payments)
-	block := p.Extend(p.Genesis, 1, false, payments...)[0]
+	block := p.ExtendChain(p.Genesis, 1, false, payments...)[0]
 	p.importBlocks(block)
 	p.chain.AddCertificate(p.MakeBlockProof(block), block.State.Committee)
 	p.checkSelected(nil)
-	statuses := p.query(payments...)
+	statuses := p.queryStatuses(payments...)
 	p.checkStatuses(statuses, "finalized", "finalized")
 	if first, second := statuses[0].Inclusion.Result, statuses[1].Inclusion.Result; first != types.ResultSettled || second != types.ResultDuplicate {
 		t.Fatalf("results=%d and %d, expected settled and duplicate", first, second)

@@ -152,8 +152,8 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 	})
 }
 
-// Update releases the memory of what the head includes and of expired candidates. It returns each omission once, or else nil.
-func (p *Pool) Update() (omission *Omission) {
+// FollowChain releases the memory of what the head includes and of expired candidates. It returns each omission once, or else nil.
+func (p *Pool) FollowChain() (omission *Omission) {
 	p.runLocked(func(*chain.View) {
 		p.candidates.dropExpired(p.chain.GetClockSlot())
 		omission = p.omissions.takeOmission()
@@ -183,7 +183,7 @@ func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool
 			return true
 		}
 	}
-	candidate := p.candidates.find(&transfer.Transfer, key)
+	candidate := p.candidates.findCandidate(&transfer.Transfer, key)
 	return candidate != nil && candidate.Signature == transfer.Signature
 }
 

@@ -38,7 +38,7 @@ func (p *testPool) losePower() {
 
 func (p *testPool) importBlocks(blocks ...*fixture.Node) {
 	for _, block := range blocks {
-		fixture.Import(p.t, p.chain, block)
+		fixture.ImportBlocks(p.t, p.chain, block)
 		p.ReleaseFinalized()
 	}
 }
@@ -60,7 +60,7 @@ func (p *testPool) checkStatuses(statuses []Status, expected ...string) {
 	}
 }
 
-func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
+func (p *testPool) queryStatuses(transfers ...types.SignedTransfer) []Status {
 	var ids []types.TransferID
 	for i := range transfers {
 		ids = append(ids, fixture.GetID(&transfers[i]))
@@ -76,7 +76,7 @@ func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 	}
 }
 
-func (p *testPool) resign(transfer types.SignedTransfer, keyName string, edit func(*types.Transfer)) types.SignedTransfer {
+func (p *testPool) signEdited(transfer types.SignedTransfer, keyName string, edit func(*types.Transfer)) types.SignedTransfer {
 	edit(&transfer.Transfer)
 	transfer.Signature = fixture.Sign(p.GetKey(keyName, transfer.Transfer.GetSender()), p.Rules.Domains.Transfer, &transfer.Transfer)
 	return transfer
@@ -89,8 +89,8 @@ func TestSubmissionChecks(t *testing.T) {
 	forged.Signature[0]++
 	p.checkStatuses(p.Submit([]types.SignedTransfer{
 		p.MakeTransfers(8, nil, 1, 5)[0], own[0], own[0], forged, p.MakeTransfers(1, nil, 1, 6)[0], own[2],
-		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.RecipientWord = 8 }),
-		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.PreviousHash[0]++ }),
+		p.signEdited(own[1], "account", func(transfer *types.Transfer) { transfer.RecipientWord = 8 }),
+		p.signEdited(own[1], "account", func(transfer *types.Transfer) { transfer.PreviousHash[0]++ }),
 		own[1], own[2], own[3], p.MakeTransfers(2, nil, 1, 5)[0],
 	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap",
 		"unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
@@ -102,16 +102,16 @@ func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
 	p.checkStatuses(p.Submit(own), "pending", "pending", "pending")
 	p.losePower()
 	p.checkSelected(own)
-	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:2]...)...)
-	p.checkStatuses(p.query(own...), "included", "included", "pending")
+	p.importBlocks(p.ExtendChain(p.Genesis, 1, false, own[:2]...)...)
+	p.checkStatuses(p.queryStatuses(own...), "included", "included", "pending")
 	p.checkSelected(own[2:])
-	branch := p.Extend(p.Genesis, 2, false)
+	branch := p.ExtendChain(p.Genesis, 2, false)
 	p.importBlocks(branch...)
 	p.checkSelected(own)
-	p.importBlocks(p.Extend(branch[1], 3, true, own...)...)
+	p.importBlocks(p.ExtendChain(branch[1], 3, true, own...)...)
 	p.losePower()
 	p.ReleaseFinalized()
-	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...),
+	p.checkStatuses(append(p.queryStatuses(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...),
 		"finalized", "finalized", "nonce_reused")
 	p.chain.Store.HeldLog.Index(p.chain.Store.HeldLog.ListSenders(), func(uint64) uint64 { return 0 })
 	cursor := p.chain.Store.NewHeldCursor()
@@ -127,14 +127,14 @@ func TestReorgPastTheLimitLosesNothing(t *testing.T) {
 	own, parent := p.MakeTransfers(1, nil, 7, 5), p.Genesis
 	for part := range slices.Chunk(own[:6], 2) {
 		p.checkStatuses(p.Submit(part), "pending", "pending")
-		parent = p.Extend(parent, 1, false, part...)[0]
+		parent = p.ExtendChain(parent, 1, false, part...)[0]
 		p.importBlocks(parent)
 	}
-	branch := p.Extend(p.Genesis, 4, false)
+	branch := p.ExtendChain(p.Genesis, 4, false)
 	p.importBlocks(branch...)
 	p.checkSelected(own[:4])
 	p.checkStatuses(p.Submit(own[5:]), "pending", "pool_full")
-	p.importBlocks(p.Extend(branch[3], 1, false, own[:3]...)...)
+	p.importBlocks(p.ExtendChain(branch[3], 1, false, own[:3]...)...)
 	p.checkSelected(own[3:6])
 }
 
@@ -142,12 +142,12 @@ func TestFinalizedCompetitorSupersedesTheWholeChain(t *testing.T) {
 	p := newTestPool(t, 100)
 	own, competitor := p.MakeTransfers(1, nil, 3, 5), p.MakeTransfers(1, nil, 2, 6)
 	p.Submit(own)
-	blocks := p.Extend(p.Genesis, 3, true, competitor[0])
+	blocks := p.ExtendChain(p.Genesis, 3, true, competitor[0])
 	p.importBlocks(blocks[0])
-	p.checkStatuses(p.query(own...), "pending", "pending", "pending")
+	p.checkStatuses(p.queryStatuses(own...), "pending", "pending", "pending")
 	p.checkSelected(nil)
 	p.importBlocks(blocks[1:]...)
-	p.checkStatuses(p.query(append(own, competitor...)...), "superseded", "superseded", "superseded", "finalized", "transfer_not_found")
+	p.checkStatuses(p.queryStatuses(append(own, competitor...)...), "superseded", "superseded", "superseded", "finalized", "transfer_not_found")
 	p.checkStatuses(p.Submit(competitor[1:]), "pending")
 	p.checkSelected(competitor[1:])
 }
@@ -158,13 +158,13 @@ func TestKeyRotationMakesTransfersStaleUntilTheyAreSignedAgain(t *testing.T) {
 	p.Submit(own)
 	rotation := p.proposeRotation()
 	p.importBlocks(rotation)
-	p.checkStatuses(p.query(own...), "stale", "stale")
+	p.checkStatuses(p.queryStatuses(own...), "stale", "stale")
 	if unverified := p.ListUnverified(rotation.State, own); len(unverified) != 2 {
 		t.Fatalf("unverified=%v, expected both transfers under the new key", unverified)
 	}
-	resigned := p.resign(own[0], "rotated", func(*types.Transfer) {})
+	resigned := p.signEdited(own[0], "rotated", func(*types.Transfer) {})
 	p.checkStatuses(p.Submit([]types.SignedTransfer{own[0], resigned}), "bad_signature", "pending")
-	p.checkStatuses(p.query(own...), "pending", "stale")
+	p.checkStatuses(p.queryStatuses(own...), "pending", "stale")
 	p.checkSelected([]types.SignedTransfer{resigned})
 }
 
@@ -187,7 +187,7 @@ func TestForwardingIsIncrementalVerifiedAndFair(t *testing.T) {
 		t.Fatalf("unverified=%v, expected only the forged transfer", unverified)
 	}
 	p.Clock.Advance(p.Rules.Config.Slots(3))
-	p.Update()
+	p.FollowChain()
 	p.checkSelected(bulk[:16])
 }
 
@@ -253,7 +253,7 @@ func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 		if sent := p.AppendUnsent(nil, getLateRequest(parent.Header.GetSlot()+1)); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
 			t.Fatalf("sent %d transfers with %d in memory, expected the next %d for both", len(sent), p.countTransfersInMemory(), blockLength)
 		}
-		parent = p.Extend(parent, 1, true, part...)[0]
+		parent = p.ExtendChain(parent, 1, true, part...)[0]
 		p.importBlocks(parent)
 	}
 	p.checkSelected(nil)
@@ -287,7 +287,7 @@ func TestTransfersSentForThePreviousSlotWaitForItsBlock(t *testing.T) {
 	if !slices.Equal(sent, own[10:16]) {
 		t.Fatalf("sent %d transfers early, expected the 6 that leave room for the first 10", len(sent))
 	}
-	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:8]...)...)
+	p.importBlocks(p.ExtendChain(p.Genesis, 1, false, own[:8]...)...)
 	sent = p.AppendUnsent(sent, getLateRequest(2))
 	if !slices.Equal(sent, slices.Concat(own[10:16], own[8:10], own[16:])) {
 		t.Fatalf("sent %d transfers in all, expected each of the 12 that the block left once", len(sent))
@@ -298,9 +298,9 @@ func TestReorgForwardsOnlyTheOrphanedTransfersAgain(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 10, 5)
 	p.Submit(own)
-	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:4]...)...)
+	p.importBlocks(p.ExtendChain(p.Genesis, 1, false, own[:4]...)...)
 	sent := p.AppendUnsent(nil, getLateRequest(3))
-	p.importBlocks(p.Extend(p.Genesis, 2, false)...)
+	p.importBlocks(p.ExtendChain(p.Genesis, 2, false)...)
 	sent = p.AppendUnsent(sent, getLateRequest(3))
 	if !slices.Equal(sent, slices.Concat(own[4:], own[:4])) {
 		t.Fatalf("sent %d transfers in all, expected each of the 10 once", len(sent))
@@ -320,8 +320,10 @@ func TestSubmissionOfSeveralLockedStepsSurvivesPowerLoss(t *testing.T) {
 // The submission has queued and logged the transfer, and has not reached its fsync.
 func TestQueriedTransferSurvivesPowerLoss(t *testing.T) {
 	for name, query := range map[string]func(*testPool, types.SignedTransfer){
-		"status": func(p *testPool, transfer types.SignedTransfer) { p.checkStatuses(p.query(transfer), "pending") },
-		"queue":  func(p *testPool, _ types.SignedTransfer) { p.ListQueue(1, 0, 1) },
+		"status": func(p *testPool, transfer types.SignedTransfer) {
+			p.checkStatuses(p.queryStatuses(transfer), "pending")
+		},
+		"queue": func(p *testPool, _ types.SignedTransfer) { p.ListQueue(1, 0, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPool(t, 100)
@@ -329,7 +331,7 @@ func TestQueriedTransferSurvivesPowerLoss(t *testing.T) {
 			p.chain.Store.HeldLog.Append([]store.LoggedTransfer{{SignedTransfer: transfer, VerifiedKey: p.GetPublicKey("account", 1)}})
 			query(p, transfer)
 			p.losePower()
-			p.checkStatuses(p.query(transfer), "pending")
+			p.checkStatuses(p.queryStatuses(transfer), "pending")
 		})
 	}
 }
@@ -339,7 +341,7 @@ func (p *testPool) proposeRotation() *fixture.Node {
 	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9,
 		Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
 	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
-	return p.Propose(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
+	return p.ProposeBlock(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
 }
 
 func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
@@ -348,7 +350,7 @@ func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
 	p.Submit(own)
 	rotation := p.proposeRotation()
 	p.importBlocks(rotation)
-	p.importBlocks(p.Extend(rotation, 3, true, p.resign(own[0], "rotated", func(transfer *types.Transfer) { transfer.Amount++ }))...)
+	p.importBlocks(p.ExtendChain(rotation, 3, true, p.signEdited(own[0], "rotated", func(transfer *types.Transfer) { transfer.Amount++ }))...)
 	p.checkStatuses(p.Submit(p.MakeTransfers(3, nil, 5, 5)), "pending", "pending", "pending", "pending", "pool_full")
 }
 
@@ -359,14 +361,14 @@ func TestIncludedPredecessorsAreHeldWithATransfer(t *testing.T) {
 		if hasHeldCompetitor {
 			p.Submit(p.MakeTransfers(1, nil, 3, 7))
 		}
-		p.importBlocks(p.Extend(p.Genesis, 1, false, own[:3]...)...)
+		p.importBlocks(p.ExtendChain(p.Genesis, 1, false, own[:3]...)...)
 		p.checkStatuses(p.Submit(own[3:]), "pending")
 		p.losePower()
-		branch := p.Extend(p.Genesis, 2, false)
+		branch := p.ExtendChain(p.Genesis, 2, false)
 		p.importBlocks(branch...)
 		p.checkSelected(own)
-		p.importBlocks(p.Extend(branch[1], 3, true, p.MakeTransfers(1, nil, 1, 6)...)...)
-		p.checkStatuses(p.query(own[3]), "superseded")
+		p.importBlocks(p.ExtendChain(branch[1], 3, true, p.MakeTransfers(1, nil, 1, 6)...)...)
+		p.checkStatuses(p.queryStatuses(own[3]), "superseded")
 	}
 }
 
@@ -394,10 +396,10 @@ func TestDivergedNodeForwardsWhatItsOrphanedHeadIncludes(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 3, 5)
 	p.Submit(own)
-	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:2]...)...)
-	rejected := p.Extend(p.Genesis, 1, false)[0]
+	p.importBlocks(p.ExtendChain(p.Genesis, 1, false, own[:2]...)...)
+	rejected := p.ExtendChain(p.Genesis, 1, false)[0]
 	p.chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
-	err := p.chain.Import(rejected.Block)
+	err := p.chain.ImportBlock(rejected.Block)
 	p.chain.AddCertificate(p.MakeCertificate(rejected), rejected.State.Committee)
 	if !p.chain.Failures.IsDiverged() {
 		t.Fatalf("import error=%v without a divergence, expected one", err)
@@ -411,16 +413,16 @@ func TestDivergedNodeForwardsWhatItsOrphanedHeadIncludes(t *testing.T) {
 func TestTransferIsRefusedUntilItsDamagedPredecessorIsRepaired(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 2, 5)
-	block := p.Extend(p.Genesis, 1, false, own[0])[0]
+	block := p.ExtendChain(p.Genesis, 1, false, own[0])[0]
 	p.importBlocks(block)
 	file, err := p.fs.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	_, err = file.WriteAt(make([]byte, len(block.GetEncoding())), 0)
-	fixture.Check(t, err)
-	fixture.Check(t, file.Close())
+	fixture.CheckError(t, err)
+	fixture.CheckError(t, file.Close())
 	p.checkStatuses(p.Submit([]types.SignedTransfer{own[1], own[1]}), "history_unavailable", "history_unavailable")
-	fixture.Check(t, p.chain.Archive.RepairBlock(block.Root, block.Block))
+	fixture.CheckError(t, p.chain.Archive.RepairBlock(block.Root, block.Block))
 	p.checkStatuses(p.Submit(own[1:]), "pending")
-	p.importBlocks(p.Extend(p.Genesis, 2, false)...)
+	p.importBlocks(p.ExtendChain(p.Genesis, 2, false)...)
 	p.checkSelected(own)
 }

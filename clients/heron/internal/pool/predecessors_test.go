@@ -30,7 +30,7 @@ func newStalledPool(t *testing.T, fs vfs.FS, directory string, includedCount int
 	p.Pool = New(p.OpenChainIn(t, hookedFS, directory, chain.Options{}), 0)
 	transfers, head := p.MakeTransfers(1, nil, includedCount+1, 1), p.Genesis
 	for included := range slices.Chunk(transfers[:includedCount], int(config.MaxTransfersPerBlock)) {
-		head = p.Extend(head, 1, false, included...)[0]
+		head = p.ExtendChain(head, 1, false, included...)[0]
 		p.importBlocks(head)
 	}
 	p.chain.Store.Sync()
@@ -62,7 +62,7 @@ func TestSubmissionMemoryDoesNotGrowWithItsPredecessors(t *testing.T) {
 // checkQueueAfterReorg orphans every block, and compares the queue of sender 1 with expected.
 func (p *testPool) checkQueueAfterReorg(expected []types.SignedTransfer) {
 	p.t.Helper()
-	p.importBlocks(p.Extend(p.Genesis, int(p.chain.GetView().Head.Header.GetSlot())+1, false)...)
+	p.importBlocks(p.ExtendChain(p.Genesis, int(p.chain.GetView().Head.Header.GetSlot())+1, false)...)
 	if queued := p.ListQueue(1, 0, len(expected)+1); !slices.Equal(queued, expected) {
 		p.t.Fatalf("the queue has %d transfers after a reorg, expected all %d", len(queued), len(expected))
 	}
@@ -96,7 +96,7 @@ func TestWaitingSubmissionKeepsNoBlockEntriesOrPredecessors(t *testing.T) {
 	p.Pool = New(p.OpenChain(t, vfs.NewMem(), chain.Options{}), 0)
 	transfers, head := p.MakeTransfers(1, nil, blockCount+1, 1), p.Genesis
 	for _, included := range transfers[:blockCount] {
-		head = p.Extend(head, 1, false, included)[0]
+		head = p.ExtendChain(head, 1, false, included)[0]
 		p.importBlocks(head)
 	}
 	// The pool reads the clock when it has been locked, before each part.

@@ -92,7 +92,7 @@ func (p *Pool) verifyReceived() {
 			for index := range batch.transfers {
 				transfer := &batch.transfers[index]
 				if account := verifiedState.GetAccount(transfer.Transfer.GetSender()); account != nil &&
-					p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
+					p.candidates.admitTransfer(&transfer.Transfer, account, batch.slot, usage) {
 					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot, usage})
 				}
 			}
@@ -122,7 +122,7 @@ func (p *Pool) verifyReceived() {
 		}
 		for sender, added := range bySender {
 			if account := view.HeadState.GetAccount(sender); account != nil && account.PublicKey == verifiedState.GetAccount(sender).PublicKey {
-				p.candidates.add(added, account)
+				p.candidates.addCandidates(added, account)
 			}
 		}
 		p.candidates.dropExcess(len(view.HeadState.Core.Members))

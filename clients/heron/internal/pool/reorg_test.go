@@ -32,14 +32,14 @@ func TestReorgVisitsOnlyTheSendersThatItAffects(t *testing.T) {
 	p.Submit(included)
 	p.Submit(orphaned)
 	p.Submit(network.MakeTransfers(200, nil, 1, 5))
-	head := network.Extend(network.Genesis, 1, false, included...)[0]
-	fixture.Import(t, c, head)
+	head := network.ExtendChain(network.Genesis, 1, false, included...)[0]
+	fixture.ImportBlocks(t, c, head)
 	minAllocationCount := uint64(math.MaxUint64)
 	for range 8 {
-		fixture.Import(t, c, network.Extend(head, 1, false, orphaned...)...)
-		p.Update()
-		head = network.Propose(head, head.Header.GetSlot()+2, transition.Proposal{})
-		fixture.Import(t, c, head)
+		fixture.ImportBlocks(t, c, network.ExtendChain(head, 1, false, orphaned...)...)
+		p.FollowChain()
+		head = network.ProposeBlock(head, head.Header.GetSlot()+2, transition.Proposal{})
+		fixture.ImportBlocks(t, c, head)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		queuedCount := p.GetQueuedCount()
@@ -59,9 +59,9 @@ func TestOnlyAReorgsSendersAreIndexed(t *testing.T) {
 	p := newTestPool(t, 100)
 	orphaned, waiting := p.MakeTransfers(1, nil, 2, 5), p.MakeTransfers(2, nil, 40, 5)
 	p.Submit(slices.Concat(orphaned, waiting))
-	fixture.Import(t, p.chain, p.Extend(p.Genesis, 1, false, orphaned[0])...)
-	p.Update()
-	fixture.Import(t, p.chain, p.Extend(p.Genesis, 2, false)...)
+	fixture.ImportBlocks(t, p.chain, p.ExtendChain(p.Genesis, 1, false, orphaned[0])...)
+	p.FollowChain()
+	fixture.ImportBlocks(t, p.chain, p.ExtendChain(p.Genesis, 2, false)...)
 	if !slices.Equal(p.ListQueue(1, 0, 100), orphaned) || !slices.Equal(p.ListQueue(2, 0, 100), waiting) {
 		t.Fatal("the queues differ from the submitted transfers")
 	}

@@ -61,7 +61,7 @@ func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func()
 				if notReady != nil {
 					statuses[index] = Status{ID: submitted.getID(), Err: notReady}
 				} else {
-					statuses[index] = s.submit(submitted, verdicts[index])
+					statuses[index] = s.submitTransfer(submitted, verdicts[index])
 				}
 			}
 			s.flushHeld()
@@ -113,7 +113,7 @@ func (s *submission) isSignatureValid(submitted *entry, account *types.Account, 
 	return s.chain.Rules.VerifyTransfer(&account.PublicKey, submitted.hash, &submitted.Signature)
 }
 
-func (s *submission) hold(submitted *entry, verifiedKey types.EdKey) {
+func (s *submission) holdTransfer(submitted *entry, verifiedKey types.EdKey) {
 	s.held = append(s.held, store.LoggedTransfer{SignedTransfer: submitted.SignedTransfer, VerifiedKey: verifiedKey})
 	s.needsSync = true
 }
@@ -124,7 +124,7 @@ func (s *submission) flushHeld() {
 	s.held = s.held[:0]
 }
 
-func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
+func (s *submission) submitTransfer(submitted *entry, verdict signatureVerdict) Status {
 	transfer, head := &submitted.Transfer, s.view.HeadState
 	id := submitted.getID()
 	refuse := func(ruleID string, code rule.Code, format string, arguments ...any) Status {
@@ -157,9 +157,9 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 			return newUnavailableStatus(id)
 		}
 		if isValid {
-			s.hold(submitted, account.PublicKey)
+			s.holdTransfer(submitted, account.PublicKey)
 		} else if s.findHeld(id) == nil {
-			s.hold(submitted, unknownKey)
+			s.holdTransfer(submitted, unknownKey)
 		}
 		return Status{ID: id, Stage: StageIncluded, Inclusion: inclusion}
 	}
@@ -205,7 +205,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	}
 	s.acceptedCount.Add(1)
 	s.accepted = append(s.accepted, id)
-	s.hold(submitted, account.PublicKey)
+	s.holdTransfer(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
 	if q.hasOthers {
@@ -274,7 +274,7 @@ func (s *submission) holdIncludedRange(sender, startNonce, endNonce uint64) bool
 		if _, isInvalid := slices.BinarySearch(invalid, index); isInvalid {
 			key = unknownKey
 		}
-		s.hold(&entry{SignedTransfer: transfer}, key)
+		s.holdTransfer(&entry{SignedTransfer: transfer}, key)
 	}
 	return true
 }

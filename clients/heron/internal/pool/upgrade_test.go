@@ -20,19 +20,19 @@ import (
 // account 1 to account 2, and three held ones: two of account 1 and one of account 3.
 func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/store-format-1.zip")
-	fixture.Check(t, err)
+	fixture.CheckError(t, err)
 	defer archive.Close()
 	directory := t.TempDir()
-	fixture.Check(t, os.CopyFS(directory, archive))
+	fixture.CheckError(t, os.CopyFS(directory, archive))
 	for range 2 { // The second start reads the upgraded store.
 		database, err := store.Open(store.Options{FS: vfs.Default, Directory: directory, Fatal: func(err error) { panic(err) }})
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		stored := database.GetNetwork()
 		opened, err := chain.Open(chain.Options{
 			Rules: transition.NewRules(stored.Config, stored.GenesisHeader.Root()), Store: database,
 			Clock: new(types.ManualClock), Logger: slog.New(slog.DiscardHandler),
 		}, nil)
-		fixture.Check(t, err)
+		fixture.CheckError(t, err)
 		if account := opened.GetView().FinalizedState.GetAccount(2); account.Balance != 100_000_000_007 {
 			t.Fatalf("finalized balance=%d, expected 100000000007", account.Balance)
 		}
@@ -44,6 +44,6 @@ func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 		if expected := [][2]uint64{{1, 1}, {1, 2}, {3, 0}}; !slices.Equal(actual, expected) {
 			t.Fatalf("held senders and nonces=%v, expected %v", actual, expected)
 		}
-		fixture.Check(t, database.Close())
+		fixture.CheckError(t, database.Close())
 	}
 }

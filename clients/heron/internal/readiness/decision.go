@@ -60,7 +60,9 @@ type Decision struct {
 
 // Decide implements SYNC-READY-2 for a syncing node after a pass, and SYNC-READY-3 for a ready one.
 func Decide(v *View) Decision {
-	isBehind := v.holdsWithoutAnyClient(func(isCounted Filter) bool { return 3*v.GetStake(isCounted.and(v.IsAhead)) > v.GetTotalStake() })
+	isBehind := v.holdsWithoutAnyClient(func(isCounted Filter) bool {
+		return 3*v.GetStake(isCounted.intersectWith(v.IsAhead)) > v.GetTotalStake()
+	})
 	if v.IsReady {
 		return Decision{v.decideForReady(isBehind), isBehind}
 	}
@@ -119,13 +121,17 @@ func (v *View) decideByVouchers(isRecent bool) Reason {
 		return ReasonRecentHead
 	case v.MissingCertificate.IsAfter(v.Head.Position) && !v.isOlder(v.MissingCertificate, maxMissingCertificateAgeSlots):
 		return ReasonMissingCertifiedBlock
-	case needsVouching && v.holdsWithoutAnyClient(func(isCounted Filter) bool { return v.lacksVouchers(v.FindMembers(isCounted.and(v.disputes))) }):
+	case needsVouching && v.holdsWithoutAnyClient(func(isCounted Filter) bool {
+		return v.lacksVouchers(v.FindMembers(isCounted.intersectWith(v.isDisputing)))
+	}):
 		return ReasonDisputedVouchers
 	case !v.HasMarker:
 		return ReasonNeverSynced
 	case v.IsFetching:
 		return ReasonFetching
-	case v.holdsWithoutAnyClient(func(isCounted Filter) bool { return 3*v.GetStake(isCounted.and(v.disputes)) >= v.GetTotalStake() }):
+	case v.holdsWithoutAnyClient(func(isCounted Filter) bool {
+		return 3*v.GetStake(isCounted.intersectWith(v.isDisputing)) >= v.GetTotalStake()
+	}):
 		return ReasonDisputed
 	}
 	return ReasonOldHead
@@ -146,14 +152,14 @@ func (v *View) areMostHeadsUnusable() bool {
 }
 
 func (v *View) areMostHorizonsHigher(isCounted Filter) bool {
-	isReady := isCounted.and(func(p *Peer) bool { return p.IsLive && p.Latest.IsReady })
+	isReady := isCounted.intersectWith(func(p *Peer) bool { return p.IsLive && p.Latest.IsReady })
 	isHigher := func(p *Peer) bool { return p.Latest.FinalizedHorizon.GetSlot() > v.FinalizedHorizon.GetSlot() }
-	return 2*v.GetStake(isReady.and(isHigher)) > v.GetStake(isReady)
+	return 2*v.GetStake(isReady.intersectWith(isHigher)) > v.GetStake(isReady)
 }
 
 // lacksVouchers reports whether the members that vouch and do not dispute may miss a quorum entirely.
 func (v *View) lacksVouchers(disputing MemberSet) bool {
-	vouchers := v.FindMembers(v.vouches)
+	vouchers := v.FindMembers(v.isVouching)
 	if v.HasMarker && v.IsBacked && v.Member < types.MaxMembers {
 		vouchers[v.Member] = true
 	}

@@ -76,7 +76,9 @@ type Filter func(*Peer) bool
 func isAny(*Peer) bool    { return true }
 func isLive(p *Peer) bool { return p.IsLive }
 
-func (f Filter) and(other Filter) Filter { return func(p *Peer) bool { return f(p) && other(p) } }
+func (f Filter) intersectWith(other Filter) Filter {
+	return func(p *Peer) bool { return f(p) && other(p) }
+}
 
 // MemberSet marks members by index.
 type MemberSet [types.MaxMembers]bool
@@ -180,13 +182,13 @@ func (v *View) completesPass(p *Peer) bool {
 	return p.IsLive && p.Pass != nil && !v.needsFetch(p.Pass) && !v.isUnusable(p.Pass)
 }
 
-func (v *View) vouches(p *Peer) bool {
+func (v *View) isVouching(p *Peer) bool {
 	return v.completesPass(p) && p.IsEstablished && p.IsBacked && (v.isFresh(p.Pass) || v.isFresh(&p.Latest) && !v.needsFetch(&p.Latest))
 }
 
-// disputes reports whether a peer has, or may have, something later than the node's head. On congested links the
+// isDisputing reports whether a peer has, or may have, something later than the node's head. On congested links the
 // nodes that lag get each other's statuses in time, while those of the others wait behind blocks.
-func (v *View) disputes(p *Peer) bool {
+func (v *View) isDisputing(p *Peer) bool {
 	r := &p.Latest
 	if v.needsFetch(r) {
 		return true
@@ -212,7 +214,7 @@ func (v *View) holdsWithoutAnyClient(test func(isCounted Filter) bool) bool {
 		}
 		isTested[client] = true
 		hasOtherClient := Filter(func(p *Peer) bool { return p.Client != client })
-		hasWitness := v.hasPeer(hasOtherClient.and(func(p *Peer) bool { return p.IsLive && p.IsEstablished && v.hasStake(p.Member) }))
+		hasWitness := v.hasPeer(hasOtherClient.intersectWith(func(p *Peer) bool { return p.IsLive && p.IsEstablished && v.hasStake(p.Member) }))
 		if hasWitness && !test(hasOtherClient) {
 			return false
 		}

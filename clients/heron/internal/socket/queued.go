@@ -62,7 +62,7 @@ func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
 			return writtenCount, err
 		}
 		c.isFlushing = true
-		go c.flush()
+		go c.flushBacklog()
 	}
 	if last := len(c.backlog) - 1; last >= 0 && len(c.backlog[last]) < minChunkBytes {
 		c.backlog[last] = append(c.backlog[last], data[writtenCount:]...)
@@ -73,7 +73,7 @@ func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
 	return len(data), nil
 }
 
-func (c *QueuedConn) flush() {
+func (c *QueuedConn) flushBacklog() {
 	for {
 		c.mutex.Lock()
 		chunks := c.backlog

@@ -13,20 +13,20 @@ import (
 
 // Marshal returns the encoding of the value that pointer points to.
 func Marshal(pointer any) []byte {
-	s, value := inspect(pointer)
-	return s.encode(make([]byte, 0, s.getSize(value)), value)
+	s, value := inspectPointer(pointer)
+	return s.encodeValue(make([]byte, 0, s.getSize(value)), value)
 }
 
 // GetSize returns len(Marshal(pointer)).
 func GetSize(pointer any) int {
-	s, value := inspect(pointer)
+	s, value := inspectPointer(pointer)
 	return s.getSize(value)
 }
 
 // Unmarshal decodes the canonical encoding in data (SSZ-2). Any other has the code "malformed".
 func Unmarshal(data []byte, pointer any) error {
-	s, value := inspect(pointer)
-	return s.decode(data, value)
+	s, value := inspectPointer(pointer)
+	return s.decodeValue(data, value)
 }
 
 // Decode is Unmarshal into a new value.
@@ -66,7 +66,7 @@ func (s *schema) getSize(value reflect.Value) int {
 	return size
 }
 
-func (s *schema) encode(output []byte, value reflect.Value) []byte {
+func (s *schema) encodeValue(output []byte, value reflect.Value) []byte {
 	s = s.selectShape(value)
 	if memory, isMemory := s.getMemory(value); isMemory {
 		return append(output, memory...)
@@ -74,7 +74,7 @@ func (s *schema) encode(output []byte, value reflect.Value) []byte {
 	start, childCount := len(output), s.getChildCount(value)
 	for i := range childCount {
 		if child, childValue := s.getChild(value, i); child.size != 0 {
-			output = child.encode(output, childValue)
+			output = child.encodeValue(output, childValue)
 		} else {
 			output = append(output, 0, 0, 0, 0)
 		}
@@ -84,7 +84,7 @@ func (s *schema) encode(output []byte, value reflect.Value) []byte {
 		child, childValue := s.getChild(value, i)
 		if child.size == 0 {
 			binary.LittleEndian.PutUint32(output[position:], uint32(len(output)-start))
-			output = child.encode(output, childValue)
+			output = child.encodeValue(output, childValue)
 		}
 		position += child.getInlineSize()
 	}
@@ -95,7 +95,7 @@ func (s *schema) newMalformedError(format string, arguments ...any) error {
 	return rule.NewError("SSZ-2", rule.CodeMalformed, s.name+": "+format, arguments...)
 }
 
-func (s *schema) decode(data []byte, value reflect.Value) error {
+func (s *schema) decodeValue(data []byte, value reflect.Value) error {
 	if s.shapes == nil {
 		return s.decodeShape(data, value)
 	}
@@ -176,7 +176,7 @@ func (s *schema) decodeChildren(data []byte, value reflect.Value, fixedPartSize 
 			}
 			childData, end = data[offset:end], offset
 		}
-		if err := child.decode(childData, childValue); err != nil {
+		if err := child.decodeValue(childData, childValue); err != nil {
 			return err
 		}
 	}

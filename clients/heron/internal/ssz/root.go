@@ -20,13 +20,13 @@ var nodeBuffers = sync.Pool{New: func() any { return new([]Hash) }}
 
 // Root returns hash_tree_root of the value that pointer points to. Its lists must be within their limits.
 func Root(pointer any) Hash {
-	s, value := inspect(pointer)
+	s, value := inspectPointer(pointer)
 	return s.computeRoot(value)
 }
 
 // FieldRoot returns hash_tree_root of one field of the container that pointer points to.
 func FieldRoot(pointer any, fieldName string) Hash {
-	s, value := inspect(pointer)
+	s, value := inspectPointer(pointer)
 	field, _ := value.Type().FieldByName(fieldName)
 	child, childValue := s.getChild(value, field.Index[0])
 	return child.computeRoot(childValue)
@@ -59,7 +59,7 @@ func (s *schema) putRoot(hasher *fastssz.Hasher, value reflect.Value) {
 	case s.kind != kindContainer && s.element.isBasic():
 		chunkLimit = (s.count*s.element.size + 31) / 32
 		if !isMemory {
-			memory = s.encode(nil, value)
+			memory = s.encodeValue(nil, value)
 		}
 		hasher.AppendBytes32(memory)
 	case s.kind != kindContainer && isMemory:

@@ -67,12 +67,12 @@ var schemas sync.Map
 func getSchema(goType reflect.Type) *schema {
 	cached, isCached := schemas.Load(goType)
 	if !isCached {
-		cached, _ = schemas.LoadOrStore(goType, compile(goType, goType.Name(), ""))
+		cached, _ = schemas.LoadOrStore(goType, compileSchema(goType, goType.Name(), ""))
 	}
 	return cached.(*schema)
 }
 
-func compile(goType reflect.Type, name, limits string) *schema {
+func compileSchema(goType reflect.Type, name, limits string) *schema {
 	s := &schema{name: name}
 	switch goType.Kind() {
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
@@ -83,7 +83,7 @@ func compile(goType reflect.Type, name, limits string) *schema {
 	case reflect.Bool:
 		s.kind, s.size = kindBool, 1
 	case reflect.Array:
-		s.kind, s.count, s.element = kindVector, goType.Len(), compile(goType.Elem(), name, limits)
+		s.kind, s.count, s.element = kindVector, goType.Len(), compileSchema(goType.Elem(), name, limits)
 		s.size, s.isFlat = s.count*s.element.size, s.element.isFlat
 	case reflect.Slice:
 		limit, innerLimits, _ := strings.Cut(limits, ",")
@@ -92,7 +92,7 @@ func compile(goType reflect.Type, name, limits string) *schema {
 		if err != nil {
 			panic(fmt.Sprintf("ssz: field %s has limit=%q, expected an integer", name, limit))
 		}
-		s.kind, s.element = kindList, compile(goType.Elem(), name, innerLimits)
+		s.kind, s.element = kindList, compileSchema(goType.Elem(), name, innerLimits)
 		if goType == reflect.TypeFor[Bitlist]() {
 			s.kind = kindBitlist
 		}
@@ -100,7 +100,7 @@ func compile(goType reflect.Type, name, limits string) *schema {
 		fieldCount := goType.NumField()
 		last := goType.Field(fieldCount - 1)
 		if fieldCount == 1 && !last.IsExported() {
-			return compile(last.Type, name, limits)
+			return compileSchema(last.Type, name, limits)
 		}
 		if firstNames, hasShapes := last.Tag.Lookup("extends"); hasShapes {
 			fieldCount--
@@ -123,7 +123,7 @@ func compileContainer(s *schema, goType reflect.Type, fieldCount int) {
 	isFixed := true
 	for i := range fieldCount {
 		goField := goType.Field(i)
-		field := compile(goField.Type, goType.Name()+"."+goField.Name, goField.Tag.Get("limit"))
+		field := compileSchema(goField.Type, goType.Name()+"."+goField.Name, goField.Tag.Get("limit"))
 		field.isAliased = goField.Tag.Get("alias") == "true"
 		field.hashLimit, _ = strconv.Atoi(goField.Tag.Get("hashlimit"))
 		s.fields = append(s.fields, field)
@@ -172,7 +172,7 @@ func (s *schema) getMemory(value reflect.Value) ([]byte, bool) {
 	return nil, false
 }
 
-func inspect(pointer any) (*schema, reflect.Value) {
+func inspectPointer(pointer any) (*schema, reflect.Value) {
 	value := reflect.ValueOf(pointer).Elem()
 	return getSchema(value.Type()), value
 }

@@ -89,14 +89,14 @@ func TestPublicVectors(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s, value := compile(goType, testCase.Type, limit), reflect.New(goType).Elem()
-		if err := s.decode(data, value); (err == nil) != testCase.Valid {
+		s, value := compileSchema(goType, testCase.Type, limit), reflect.New(goType).Elem()
+		if err := s.decodeValue(data, value); (err == nil) != testCase.Valid {
 			t.Fatalf("%s: error=%v, expected valid=%t", testCase.File, err, testCase.Valid)
 		}
 		if !testCase.Valid {
 			continue
 		}
-		if root := fmt.Sprintf("%x", s.computeRoot(value)); root != strings.TrimPrefix(testCase.Root, "0x") || !bytes.Equal(s.encode(nil, value), data) {
+		if root := fmt.Sprintf("%x", s.computeRoot(value)); root != strings.TrimPrefix(testCase.Root, "0x") || !bytes.Equal(s.encodeValue(nil, value), data) {
 			t.Fatalf("%s: root=%s, expected %s and the same encoding", testCase.File, root, testCase.Root)
 		}
 	}

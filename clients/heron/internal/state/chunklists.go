@@ -14,9 +14,9 @@ type chunkList interface {
 	// getEncodedBytes returns the size of the whole list, and that of a full chunk.
 	getEncodedBytes() (listBytes, chunkBytes int)
 	// reuse takes chunk index from other if it has root there.
-	reuse(index int, root ssz.Hash, other *State) bool
+	reuseChunk(index int, root ssz.Hash, other *State) bool
 	// decode returns the root of chunk index with data, and a function that keeps it. It shares what base has too.
-	decode(index int, data []byte, base *State) (root ssz.Hash, keep func())
+	decodeChunk(index int, data []byte, base *State) (root ssz.Hash, keep func())
 	appendEncoding(output []byte, index int) []byte
 	// appendPatch appends the elements of chunk index that differ from base's.
 	appendPatch(patch Patch, index int, base *State) Patch
@@ -40,7 +40,7 @@ func (r *recordChunks[T, Tail]) getEncodedBytes() (listBytes, chunkBytes int) {
 	return recordBytes * r.length, recordBytes * pagedlist.ChunkLength
 }
 
-func (r *recordChunks[T, Tail]) reuse(index int, root ssz.Hash, other *State) bool {
+func (r *recordChunks[T, Tail]) reuseChunk(index int, root ssz.Hash, other *State) bool {
 	list := r.getList(other)
 	if index >= pagedlist.CountChunks(list.Len()) || list.GetChunk(index).Root() != root {
 		return false
@@ -49,7 +49,7 @@ func (r *recordChunks[T, Tail]) reuse(index int, root ssz.Hash, other *State) bo
 	return true
 }
 
-func (r *recordChunks[T, Tail]) decode(index int, data []byte, base *State) (root ssz.Hash, keep func()) {
+func (r *recordChunks[T, Tail]) decodeChunk(index int, data []byte, base *State) (root ssz.Hash, keep func()) {
 	chunk := pagedlist.DeriveChunk(r.getList(base), index, ssz.FromBytes[T](data))
 	return chunk.Root(), func() { r.chunks[index] = chunk }
 }
@@ -61,7 +61,7 @@ func (r *recordChunks[T, Tail]) appendEncoding(output []byte, index int) []byte 
 func (r *recordChunks[T, Tail]) appendPatch(patch Patch, index int, base *State) Patch {
 	length := min(pagedlist.ChunkLength, r.length-index*pagedlist.ChunkLength)
 	for elementIndex, record := range pagedlist.ListChanges(r.chunks[index], length, r.getList(base), index) {
-		patch = patch.add(elementIndex, ssz.AsBytes([]T{record}))
+		patch = patch.appendElement(elementIndex, ssz.AsBytes([]T{record}))
 	}
 	return patch
 }
@@ -85,7 +85,7 @@ func (s *State) getWindow(member int) *window.Window {
 	return window.GetEmpty()
 }
 
-func (w windowChunks) reuse(index int, root ssz.Hash, other *State) bool {
+func (w windowChunks) reuseChunk(index int, root ssz.Hash, other *State) bool {
 	if other.getWindow(index).Root() != root {
 		return false
 	}
@@ -93,7 +93,7 @@ func (w windowChunks) reuse(index int, root ssz.Hash, other *State) bool {
 	return true
 }
 
-func (w windowChunks) decode(index int, data []byte, base *State) (root ssz.Hash, keep func()) {
+func (w windowChunks) decodeChunk(index int, data []byte, base *State) (root ssz.Hash, keep func()) {
 	derived := base.getWindow(index).Derive(ssz.FromBytes[types.WindowEntry](data))
 	return derived.Root(), func() { w[index] = derived }
 }
@@ -106,7 +106,7 @@ func (w windowChunks) appendPatch(patch Patch, index int, base *State) Patch {
 	baseWindow := base.getWindow(index)
 	for ringIndex := range types.WindowLength {
 		if entry := w[index].Get(ringIndex); *entry != *baseWindow.Get(ringIndex) {
-			patch = patch.add(ringIndex, entry[:])
+			patch = patch.appendElement(ringIndex, entry[:])
 		}
 	}
 	return patch

@@ -114,7 +114,7 @@ func (c *Chunks) Reuse(other *State) {
 	c.base = other
 	for index := range c.descriptors {
 		chunk := &c.descriptors[index]
-		chunk.isPresent = chunk.list.reuse(chunk.listIndex, chunk.root, other)
+		chunk.isPresent = chunk.list.reuseChunk(chunk.listIndex, chunk.root, other)
 	}
 }
 
@@ -171,7 +171,7 @@ func (c *Chunks) Add(index int, data []byte) error {
 	if len(data) != chunk.size {
 		return rule.NewError("CHECKPOINT-3", rule.CodeWrongChunk, "chunk %d has size=%d, expected %d", index, len(data), chunk.size)
 	}
-	root, keep := chunk.list.decode(chunk.listIndex, data, c.base)
+	root, keep := chunk.list.decodeChunk(chunk.listIndex, data, c.base)
 	if root != chunk.root {
 		return rule.NewError("CHECKPOINT-3", rule.CodeWrongChunk, "chunk %d has root=%s, expected %s", index, types.Root(root), chunk.root)
 	}

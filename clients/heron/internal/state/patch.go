@@ -13,7 +13,7 @@ type Patch []byte
 
 const patchIndexBytes = 2
 
-func (p Patch) add(elementIndex int, element []byte) Patch {
+func (p Patch) appendElement(elementIndex int, element []byte) Patch {
 	return append(binary.LittleEndian.AppendUint16(p, uint16(elementIndex)), element...)
 }
 

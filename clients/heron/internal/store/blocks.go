@@ -47,7 +47,7 @@ func (s *Store) AppendBlocks(blocks []*types.Block) (entries []*Entry) {
 			count++
 		}
 		appended, err := s.appendToBlockFile(blocks[:count]...)
-		s.check("open a block file", err)
+		s.checkError("open a block file", err)
 		entries, blocks = append(entries, appended...), blocks[count:]
 	}
 	return entries
@@ -95,7 +95,7 @@ func (s *Store) appendToBlockFile(blocks ...*types.Block) (entries []*Entry, err
 		return nil, err
 	}
 	info, err := file.Stat()
-	s.check("stat a block file", err)
+	s.checkError("stat a block file", err)
 	offset := uint64(info.Size())
 	if offset == 0 {
 		s.syncDirectory(s.getPath(blockDirectory))
@@ -104,7 +104,7 @@ func (s *Store) appendToBlockFile(blocks ...*types.Block) (entries []*Entry, err
 		_, writeErr := file.WriteAt(encodings[index], int64(offset))
 		entry.Offset, offset, err = offset, offset+entry.Length, errors.Join(err, writeErr)
 	}
-	s.check("append a block", errors.Join(err, file.SyncData(), file.Close()))
+	s.checkError("append a block", errors.Join(err, file.SyncData(), file.Close()))
 	return entries, nil
 }
 
@@ -131,7 +131,7 @@ func (s *Store) DeleteBlockFiles(slot uint64) {
 	for _, firstSlot := range s.listNumberedFiles(blockDirectory) {
 		if firstSlot+slotsPerBlockFile <= slot {
 			s.Sync()
-			s.check("delete a block file", s.FS.Remove(s.getBlockFilePath(firstSlot)))
+			s.checkError("delete a block file", s.FS.Remove(s.getBlockFilePath(firstSlot)))
 		}
 	}
 }
@@ -140,34 +140,34 @@ func makeRootKey(prefix byte, root types.Root) []byte { return append(makeKey(pr
 
 // GetEntry returns nil if the block is not stored.
 func (s *Store) GetEntry(root types.Root) *Entry {
-	return s.entries.getEntry(root, func() *Entry { return load[Entry](s, makeRootKey(prefixEntry, root)) })
+	return s.entries.getEntry(root, func() *Entry { return loadValue[Entry](s, makeRootKey(prefixEntry, root)) })
 }
 
 // PutEntry stores or replaces an entry.
 func (b *Batch) PutEntry(entry *Entry) {
 	b.hasEntryChange = true
-	b.put(makeRootKey(prefixEntry, entry.Root), entry)
+	b.putValue(makeRootKey(prefixEntry, entry.Root), entry)
 	b.putBytes(makeEntryPositionKey(entry), nil)
 }
 
 // DeleteEntry forgets a block. Its bytes stay until its block file is finalized.
 func (b *Batch) DeleteEntry(entry *Entry) {
 	b.hasEntryChange = true
-	b.delete(makeRootKey(prefixEntry, entry.Root))
-	b.delete(makeRootKey(prefixParameters, entry.Root))
-	b.delete(makeEntryPositionKey(entry))
+	b.deleteKey(makeRootKey(prefixEntry, entry.Root))
+	b.deleteKey(makeRootKey(prefixParameters, entry.Root))
+	b.deleteKey(makeEntryPositionKey(entry))
 	b.DeleteGap(entry.Root)
 }
 
 // PutTip records that a block has no child.
-func (b *Batch) PutTip(root types.Root) { b.put(makeRootKey(prefixTip, root), &root) }
+func (b *Batch) PutTip(root types.Root) { b.putValue(makeRootKey(prefixTip, root), &root) }
 
 // DeleteTip reverses PutTip.
-func (b *Batch) DeleteTip(root types.Root) { b.delete(makeRootKey(prefixTip, root)) }
+func (b *Batch) DeleteTip(root types.Root) { b.deleteKey(makeRootKey(prefixTip, root)) }
 
 // ListTips returns the blocks without a child.
 func (s *Store) ListTips() (tips []*Entry) {
-	s.scan([]byte{prefixTip}, func(_, value []byte) bool {
+	s.scanKeys([]byte{prefixTip}, func(_, value []byte) bool {
 		if entry := s.GetEntry(types.Root(value)); entry != nil {
 			tips = append(tips, entry)
 		}
@@ -178,20 +178,20 @@ func (s *Store) ListTips() (tips []*Entry) {
 
 // PutCanonical puts a block on the head's chain and indexes its transfers.
 func (b *Batch) PutCanonical(entry *Entry, block *types.Block) {
-	b.put(makePositionKey(prefixCanonical, entry.Header.Position), entry)
+	b.putValue(makePositionKey(prefixCanonical, entry.Header.Position), entry)
 	b.indexTransfers(entry, block)
 }
 
 // DeleteCanonical takes the block at position off the head's chain, which invalidates its index entries.
 func (b *Batch) DeleteCanonical(position types.Position) {
-	b.delete(makePositionKey(prefixCanonical, position))
+	b.deleteKey(makePositionKey(prefixCanonical, position))
 }
 
 // GetCanonical returns the head's chain's block at exactly position, or nil. Like ScanCanonical and
 // FindCanonical, it returns a copy whose ChildCount is not maintained.
 func (s *Store) GetCanonical(position types.Position) *Entry {
 	// A plain slot shares its key with a position of number 0, which no block has.
-	if entry := load[Entry](s, makePositionKey(prefixCanonical, position)); entry != nil && entry.Header.Position == position {
+	if entry := loadValue[Entry](s, makePositionKey(prefixCanonical, position)); entry != nil && entry.Header.Position == position {
 		return entry
 	}
 	return nil
@@ -206,7 +206,7 @@ func (s *Store) IsCanonical(root types.Root, position types.Position) bool {
 // ScanCanonical visits the stored blocks of the head's chain from position on, until visit returns
 // false. History may have gaps.
 func (s *Store) ScanCanonical(position types.Position, visit func(*Entry) bool) {
-	s.scan(makePositionKey(prefixCanonical, position), func(_, value []byte) bool { return visit(decodeValue[Entry](s, value)) })
+	s.scanKeys(makePositionKey(prefixCanonical, position), func(_, value []byte) bool { return visit(decodeValue[Entry](s, value)) })
 }
 
 // FindCanonical returns the latest stored block of the head's chain at or before position, and the
@@ -231,7 +231,7 @@ func (s *Store) findCanonicalBelow(key []byte) (entry, next *Entry) {
 	iterator := s.newIterator(prefixCanonical)
 	defer iterator.Close()
 	if !s.checkSeek(iterator, iterator.SeekLT(key)) {
-		s.check("find a block", errors.New("the genesis block is missing"))
+		s.checkError("find a block", errors.New("the genesis block is missing"))
 	}
 	entry = decodeValue[Entry](s, s.getValue(iterator))
 	if s.checkSeek(iterator, iterator.Next()) {
@@ -242,13 +242,13 @@ func (s *Store) findCanonicalBelow(key []byte) (entry, next *Entry) {
 
 // PutParameters stores the parameters of a block's post-state.
 func (b *Batch) PutParameters(root types.Root, postState *state.State) {
-	b.put(makeRootKey(prefixParameters, root), new(postState.GetParameters()))
+	b.putValue(makeRootKey(prefixParameters, root), new(postState.GetParameters()))
 }
 
 // GetParameters returns the parameters of a block of the tree. A store of format version 1 has
 // none, and the zero value is right for all its blocks.
 func (s *Store) GetParameters(root types.Root) state.Parameters {
-	return *cmp.Or(load[state.Parameters](s, makeRootKey(prefixParameters, root)), new(state.Parameters))
+	return *cmp.Or(loadValue[state.Parameters](s, makeRootKey(prefixParameters, root)), new(state.Parameters))
 }
 
 func makeEntryPositionKey(entry *Entry) []byte {
@@ -258,7 +258,7 @@ func makeEntryPositionKey(entry *Entry) []byte {
 // ListEntriesAt returns the blocks at position on all branches, except those that format version 1 stored.
 func (s *Store) ListEntriesAt(position types.Position) (entries []*Entry) {
 	prefix := makePositionKey(prefixPosition, position)
-	s.scan(prefix, func(key, _ []byte) bool {
+	s.scanKeys(prefix, func(key, _ []byte) bool {
 		root, hasPrefix := bytes.CutPrefix(key, prefix)
 		if !hasPrefix || len(root) != len(types.Root{}) { // Another branch may have the other form of position in this slot.
 			return hasPrefix
@@ -274,12 +274,12 @@ func (s *Store) ListEntriesAt(position types.Position) (entries []*Entry) {
 // StageBackfill durably records a backfilled block that no query sees yet. Pebble shows a write
 // before its fsync, so the entries that publish the block are written only after this.
 func (s *Store) StageBackfill(entry *Entry) {
-	s.Write(func(batch *Batch) { batch.put([]byte{keyBackfill}, entry) })
+	s.Write(func(batch *Batch) { batch.putValue([]byte{keyBackfill}, entry) })
 	s.Sync()
 }
 
 // GetStagedBackfill returns the block of StageBackfill, or nil after DeleteStagedBackfill.
-func (s *Store) GetStagedBackfill() *Entry { return load[Entry](s, []byte{keyBackfill}) }
+func (s *Store) GetStagedBackfill() *Entry { return loadValue[Entry](s, []byte{keyBackfill}) }
 
 // DeleteStagedBackfill belongs in the batch that publishes the block.
-func (b *Batch) DeleteStagedBackfill() { b.delete([]byte{keyBackfill}) }
+func (b *Batch) DeleteStagedBackfill() { b.deleteKey([]byte{keyBackfill}) }

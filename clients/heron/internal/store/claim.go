@@ -20,7 +20,7 @@ func (s *Store) claimDirectory() error {
 	path := s.getPath("client")
 	if !slices.ContainsFunc(s.listDirectory(""), isStoreEntry) {
 		s.writeBytes(path+".new", true, []byte(clientName+"\n"))
-		s.check("rename the client file", s.FS.Rename(path+".new", path))
+		s.checkError("rename the client file", s.FS.Rename(path+".new", path))
 	}
 	content, err := s.readFile(path, 256)
 	if err != nil {
@@ -29,13 +29,14 @@ func (s *Store) claimDirectory() error {
 	switch owner := strings.TrimSpace(strings.Trim(string(content), "\x00")); owner {
 	case clientName:
 	case "":
-		return fmt.Errorf("NODE-STORE-1: %s is missing or empty, so the directory is damaged or not a store; if it is a store, write the name of the client that made it, such as %s, to that file", path, clientName)
+		return fmt.Errorf("NODE-STORE-1: %s is missing or empty, so the directory is damaged or not a store; "+
+			"if it is a store, write the name of the client that made it, such as %s, to that file", path, clientName)
 	default:
 		return fmt.Errorf("NODE-STORE-1: the store in %s belongs to client=%q, expected %q", s.Directory, owner, clientName)
 	}
 	s.syncTree(s.Directory)
 	if parent, err := s.FS.OpenDir(s.getPath("..")); err == nil { // The node may have no permission to read it.
-		s.check("fsync the parent directory", errors.Join(parent.Sync(), parent.Close()))
+		s.checkError("fsync the parent directory", errors.Join(parent.Sync(), parent.Close()))
 	}
 	return nil
 }
@@ -67,10 +68,10 @@ func (s *Store) lockDirectory() error {
 // syncTree fsyncs path and everything below it. After a restore, that may be only in the page cache.
 func (s *Store) syncTree(path string) {
 	info, err := s.FS.Stat(path)
-	s.check("stat a file", err)
+	s.checkError("stat a file", err)
 	if info.IsDir() {
 		names, err := s.FS.List(path)
-		s.check("list a directory", err)
+		s.checkError("list a directory", err)
 		for _, name := range names {
 			if name != "lost+found" {
 				s.syncTree(s.FS.PathJoin(path, name))
@@ -79,7 +80,7 @@ func (s *Store) syncTree(path string) {
 		s.syncDirectory(path)
 	} else if info.Mode().IsRegular() {
 		file, err := s.FS.Open(path)
-		s.check("open a file", err)
-		s.check("fsync "+path, errors.Join(file.Sync(), file.Close()))
+		s.checkError("open a file", err)
+		s.checkError("fsync "+path, errors.Join(file.Sync(), file.Close()))
 	}
 }

@@ -17,10 +17,10 @@ func checkRefusal(t *testing.T, directory string, expectedNames ...string) {
 	t.Helper()
 	s, err := openDirectory(directory)
 	if err == nil {
-		check(t, s.Close())
+		checkError(t, s.Close())
 	}
 	names, listErr := vfs.Default.List(directory)
-	check(t, listErr)
+	checkError(t, listErr)
 	slices.Sort(names)
 	if err == nil || !strings.Contains(err.Error(), "NODE-STORE-1") || !slices.Equal(names, expectedNames) {
 		t.Fatalf("error=%v with entries=%v, expected NODE-STORE-1 with %v", err, names, expectedNames)
@@ -30,29 +30,29 @@ func checkRefusal(t *testing.T, directory string, expectedNames ...string) {
 func TestDirectoryThatAnotherClientHasLockedIsNotClaimed(t *testing.T) {
 	directory := t.TempDir()
 	lock, err := os.Create(filepath.Join(directory, "lock"))
-	check(t, err)
+	checkError(t, err)
 	defer lock.Close()
-	check(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	checkError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
 	checkRefusal(t, directory, "lock")
 }
 
 func TestDirectoryWithContentAndNoClientFileIsNotClaimed(t *testing.T) {
 	directory := t.TempDir()
-	check(t, os.Mkdir(filepath.Join(directory, "held"), 0o700))
+	checkError(t, os.Mkdir(filepath.Join(directory, "held"), 0o700))
 	checkRefusal(t, directory, "held", "lock")
 }
 
 // copyWithoutSync copies path and everything below it, as the extraction of a backup does.
 func copyWithoutSync(t *testing.T, source, target *Store, path string) {
 	if names, err := source.FS.List(path); err == nil {
-		check(t, target.FS.MkdirAll(path, 0o700))
+		checkError(t, target.FS.MkdirAll(path, 0o700))
 		for _, name := range names {
 			copyWithoutSync(t, source, target, path+"/"+name)
 		}
 		return
 	}
 	data, err := source.readFile(path, 1<<30)
-	check(t, err)
+	checkError(t, err)
 	target.writeBytes(path, false, data)
 }
 

@@ -89,7 +89,7 @@ func (f *logFile) Write(data []byte) (int, error) {
 }
 
 func (f *logFile) Close() error {
-	f.store.check("fsync the log", f.File.SyncData())
+	f.store.checkError("fsync the log", f.File.SyncData())
 	f.store.logs.addLog(f.written)
 	return f.checkedFile.Close()
 }

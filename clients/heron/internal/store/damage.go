@@ -76,16 +76,16 @@ func (s *Store) IsBlockUnavailable(root types.Root) bool {
 }
 
 // PutGap records that a stored block is damaged and left to the backfill. Its bytes, its index entries and its records stay.
-func (b *Batch) PutGap(root types.Root) { b.put(makeRootKey(prefixGap, root), new(true)) }
+func (b *Batch) PutGap(root types.Root) { b.putValue(makeRootKey(prefixGap, root), new(true)) }
 
 // DeleteGap reverses PutGap, if that applies to root.
 func (b *Batch) DeleteGap(root types.Root) {
 	if b.store.IsGap(root) {
-		b.delete(makeRootKey(prefixGap, root))
+		b.deleteKey(makeRootKey(prefixGap, root))
 	}
 }
 
 // IsGap reports whether PutGap applies to root.
 func (s *Store) IsGap(root types.Root) bool {
-	return load[bool](s, makeRootKey(prefixGap, root)) != nil
+	return loadValue[bool](s, makeRootKey(prefixGap, root)) != nil
 }

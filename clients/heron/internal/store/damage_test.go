@@ -17,12 +17,12 @@ func createRestartedStore(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	for startIndex := range 3 {
 		s, err := openDirectory(directory)
-		check(t, err)
+		checkError(t, err)
 		if startIndex == 0 {
 			appendNonce(s, 7)
 			s.HeldLog.Sync()
 		}
-		check(t, s.Close())
+		checkError(t, s.Close())
 	}
 	return directory
 }
@@ -42,20 +42,20 @@ func checkDamageIsReported(t *testing.T, s *Store, err error) {
 func TestDamagedManifestIsRefusedAndDeletesNothing(t *testing.T) {
 	directory := createRestartedStore(t)
 	paths, err := filepath.Glob(filepath.Join(directory, databaseDirectory, "MANIFEST-*"))
-	check(t, err)
+	checkError(t, err)
 	path := slices.Max(paths)
 	intact, err := os.ReadFile(path)
-	check(t, err)
+	checkError(t, err)
 	flipped := slices.Clone(intact)
 	flipped[len(flipped)-5] ^= 1
 	for _, damaged := range [][]byte{flipped, intact[:len(intact)-5]} {
-		check(t, os.WriteFile(path, damaged, 0o600))
+		checkError(t, os.WriteFile(path, damaged, 0o600))
 		s, err := openDirectory(directory)
 		checkDamageIsReported(t, s, err)
 	}
-	check(t, os.WriteFile(path, intact, 0o600))
+	checkError(t, os.WriteFile(path, intact, 0o600))
 	s, err := openDirectory(directory)
-	check(t, err)
+	checkError(t, err)
 	defer s.Close()
 	if nonces := listIndexedNonces(s); !slices.Equal(nonces, []uint64{7}) {
 		t.Fatalf("nonces=%v with the intact manifest, expected [7]", nonces)
@@ -70,7 +70,7 @@ func TestLossOfHeldBlockFilesAfterPowerLossIsReported(t *testing.T) {
 			appendNonce(s, 0)
 			s.HeldLog.Sync()
 			damaged := fileSystem.CrashClone(vfs.CrashCloneCfg{})
-			check(t, damaged.RemoveAll(path))
+			checkError(t, damaged.RemoveAll(path))
 			reopened, err := Open(Options{FS: damaged, Directory: s.Directory, Fatal: s.Fatal})
 			checkDamageIsReported(t, reopened, err)
 		})
@@ -121,7 +121,7 @@ func TestLossOfTheOlderOfTwoUnflushedLogsIsReported(t *testing.T) {
 	appendNonce(s, 0)
 	releaseBelow(s, 0)
 	damaged := fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	check(t, damaged.Remove(s.getPath(databaseDirectory, slices.Min(logs))))
+	checkError(t, damaged.Remove(s.getPath(databaseDirectory, slices.Min(logs))))
 	reopened, err := Open(Options{FS: damaged, Directory: s.Directory, Fatal: s.Fatal})
 	checkDamageIsReported(t, reopened, err)
 }

@@ -20,7 +20,7 @@ type syncCounter struct {
 
 func (s *Store) openSyncCounter() (err error) {
 	counter := &s.syncs
-	if logged := load[uint64](s, []byte{keySyncCount}); logged != nil {
+	if logged := loadValue[uint64](s, []byte{keySyncCount}); logged != nil {
 		counter.logged = *logged
 	}
 	counter.marker, err = s.openMarker(s.getPath("synced"), &counter.marked)
@@ -40,7 +40,7 @@ func (s *Store) Sync() {
 		batch.putBytes([]byte{keySyncCount}, binary.LittleEndian.AppendUint64(nil, number))
 	})
 	counter.mutex.Unlock()
-	s.check("fsync the log", s.db.LogData(nil, pebble.Sync))
+	s.checkError("fsync the log", s.db.LogData(nil, pebble.Sync))
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
 	if number > counter.marked {

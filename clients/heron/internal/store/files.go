@@ -18,18 +18,18 @@ func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumT
 
 func (s *Store) syncDirectory(path string) {
 	directory, err := s.FS.OpenDir(path)
-	s.check("open a directory", err)
-	s.check("fsync "+path, errors.Join(directory.Sync(), directory.Close()))
+	s.checkError("open a directory", err)
+	s.checkError("fsync "+path, errors.Join(directory.Sync(), directory.Close()))
 }
 
 func (s *Store) writeFile(path string, isDurable bool, write func(vfs.File) error) {
 	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
-	s.check("create a file", err)
+	s.checkError("create a file", err)
 	err = write(file)
 	if err == nil && isDurable {
 		err = file.Sync()
 	}
-	s.check("write "+path, errors.Join(err, file.Close()))
+	s.checkError("write "+path, errors.Join(err, file.Close()))
 }
 
 // writeBytes may modify data, as vfs.File does.
@@ -67,7 +67,7 @@ func IsResourceError(err error) bool {
 
 func (s *Store) listDirectory(name string) []string {
 	names, err := s.FS.List(s.getPath(name))
-	s.check("list a directory", err)
+	s.checkError("list a directory", err)
 	return names
 }
 

@@ -49,7 +49,7 @@ func (s *Store) DeleteGenerations(slot uint64) {
 	generations, end := s.listGenerations(), makeKey(prefixGeneration, slot+1)
 	if len(generations) > 0 && bytes.Compare(generations[len(generations)-1], end) < 0 {
 		s.Write(func(batch *Batch) {
-			s.check("delete a range", batch.batch.DeleteRange(makeKey(prefixGeneration), end, nil))
+			s.checkError("delete a range", batch.batch.DeleteRange(makeKey(prefixGeneration), end, nil))
 		})
 	}
 }

@@ -44,7 +44,7 @@ func (b *Batch) PutHeld(held *Held) {
 }
 
 // DeleteHeld releases a held transfer.
-func (b *Batch) DeleteHeld(id types.TransferID) { b.delete(makeHeldKey(id)) }
+func (b *Batch) DeleteHeld(id types.TransferID) { b.deleteKey(makeHeldKey(id)) }
 
 // HeldCursor reads the indexed held transfers (see HeldLog) in the order of their ids, as they were when it was opened.
 type HeldCursor struct {
@@ -77,19 +77,19 @@ func (c *HeldCursor) SeekInSender(id types.TransferID) *Held {
 
 func (c *HeldCursor) seekBelow(id types.TransferID, upperBound []byte) *Held {
 	c.iterator.SetBounds([]byte{prefixHeld}, upperBound)
-	return c.read(c.iterator.SeekGE(makeHeldKey(id)))
+	return c.readCurrent(c.iterator.SeekGE(makeHeldKey(id)))
 }
 
 // Next returns the following transfer, or nil. The result is valid until the next call.
-func (c *HeldCursor) Next() *Held { return c.read(c.iterator.Next()) }
+func (c *HeldCursor) Next() *Held { return c.readCurrent(c.iterator.Next()) }
 
-func (c *HeldCursor) read(isValid bool) *Held {
+func (c *HeldCursor) readCurrent(isValid bool) *Held {
 	if !c.store.checkSeek(c.iterator, isValid) {
 		return nil
 	}
 	key, value := c.iterator.Key(), c.store.getValue(c.iterator)
 	if len(value) != heldValueBytes {
-		c.store.check("read a held transfer", fmt.Errorf("sender=%d has size=%d, expected %d", binary.BigEndian.Uint64(key[1:]), len(value), heldValueBytes))
+		c.store.checkError("read a held transfer", fmt.Errorf("sender=%d has size=%d, expected %d", binary.BigEndian.Uint64(key[1:]), len(value), heldValueBytes))
 	}
 	c.current = Held{
 		SignedTransfer: ssz.FromBytes[types.SignedTransfer](value)[0], Hash: types.Root(key[17:]),

@@ -42,8 +42,8 @@ func (l *HeldLog) getFilePath(number uint64) string {
 	return l.store.getPath(heldDirectory, fmt.Sprintf("%012d", number))
 }
 
-// open indexes and deletes the files of the previous process.
-func (l *HeldLog) open(s *Store) (err error) {
+// recoverFiles indexes and deletes the files of the previous process.
+func (l *HeldLog) recoverFiles(s *Store) (err error) {
 	var synced logMarker
 	l.store = s
 	// Release 0.2.0 kept the marker inside the log's directory.
@@ -54,7 +54,7 @@ func (l *HeldLog) open(s *Store) (err error) {
 	if err != nil {
 		return err
 	}
-	l.nextNumber = *cmp.Or(load[uint64](s, []byte{keyHeldLogStart}), new(uint64))
+	l.nextNumber = *cmp.Or(loadValue[uint64](s, []byte{keyHeldLogStart}), new(uint64))
 	numbers := s.listNumberedFiles(heldDirectory)
 	for lastNumber := slices.Max(append(numbers, synced.FileNumber)); l.nextNumber <= lastNumber; l.nextNumber++ {
 		if err := l.recoverFile(l.nextNumber, synced); err != nil {
@@ -99,12 +99,12 @@ func (l *HeldLog) putTransfers(transfers []LoggedTransfer) {
 
 // deleteFiles deletes files below startNumber, once their indexed copies are durable.
 func (l *HeldLog) deleteFiles(numbers []uint64, startNumber uint64) {
-	l.store.Write(func(batch *Batch) { batch.put([]byte{keyHeldLogStart}, &startNumber) })
+	l.store.Write(func(batch *Batch) { batch.putValue([]byte{keyHeldLogStart}, &startNumber) })
 	l.store.Sync()
 	// Pebble's log may now have the only copies, so a power loss must not take its marker back.
-	l.store.check("fsync a marker", l.store.syncs.marker.SyncData())
+	l.store.checkError("fsync a marker", l.store.syncs.marker.SyncData())
 	for _, number := range numbers {
-		l.store.check("delete a file of held transfers", l.store.FS.Remove(l.getFilePath(number)))
+		l.store.checkError("delete a file of held transfers", l.store.FS.Remove(l.getFilePath(number)))
 	}
 }
 
@@ -125,11 +125,11 @@ func (l *HeldLog) Append(transfers []LoggedTransfer) {
 	defer l.mutex.Unlock()
 	if l.getActiveFile() == nil {
 		handle, err := l.store.FS.OpenReadWrite(l.getFilePath(l.nextNumber), vfs.WriteCategoryUnspecified)
-		l.store.check("create a file of held transfers", err)
+		l.store.checkError("create a file of held transfers", err)
 		l.files = append(l.files, &heldFile{number: l.nextNumber, handle: handle, unindexed: map[uint64][]logLocation{}})
 		l.nextNumber++
 	}
-	l.store.check("append held transfers", l.getActiveFile().appendRecord(transfers))
+	l.store.checkError("append held transfers", l.getActiveFile().appendRecord(transfers))
 }
 
 // Sync makes all earlier appends durable. Calls that wait for one fsync share the next.
@@ -156,7 +156,7 @@ func (l *HeldLog) syncFile(file *heldFile) {
 	l.mutex.Lock()
 	synced := logMarker{file.number, file.writtenBytes}
 	l.mutex.Unlock()
-	l.store.check("fsync held transfers", file.handle.SyncData())
+	l.store.checkError("fsync held transfers", file.handle.SyncData())
 	if file.syncedBytes == 0 {
 		l.store.syncDirectory(l.store.getPath(heldDirectory))
 	}
@@ -188,7 +188,7 @@ func (l *HeldLog) Find(id types.TransferID) *Held {
 func (l *HeldLog) readTransfers(file *heldFile, locations []logLocation) []LoggedTransfer {
 	transfers, err := file.readLocations(locations)
 	if err != nil {
-		l.store.check("read held transfers from "+l.getFilePath(file.number), err)
+		l.store.checkError("read held transfers from "+l.getFilePath(file.number), err)
 	}
 	return transfers
 }
@@ -250,7 +250,7 @@ func (l *HeldLog) Release(getFinalizedNonce FinalizedNonces, cursorLock sync.Loc
 	l.mutex.Unlock()
 	var numbers []uint64
 	for _, file := range released {
-		l.store.check("close a file of held transfers", file.handle.Close())
+		l.store.checkError("close a file of held transfers", file.handle.Close())
 		numbers = append(numbers, file.number)
 	}
 	l.deleteFiles(numbers, slices.Max(numbers)+1)
@@ -260,7 +260,7 @@ func (l *HeldLog) selectReleased(getFinalizedNonce FinalizedNonces) (released []
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if active := l.getActiveFile(); active != nil {
-		l.store.check("seal a file of held transfers", active.appendRecord(nil))
+		l.store.checkError("seal a file of held transfers", active.appendRecord(nil))
 	}
 	for index, file := range l.files {
 		maps.DeleteFunc(file.unindexed, func(sender uint64, locations []logLocation) bool {

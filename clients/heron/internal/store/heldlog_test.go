@@ -85,7 +85,7 @@ func FuzzHeldLogDamage(f *testing.F) {
 		}
 		path := s.HeldLog.getFilePath(file.number)
 		data, err := s.readFile(path, 1<<20)
-		check(t, err)
+		checkError(t, err)
 		index := int(offset) % len(data)
 		data[index] ^= mask
 		if mask == 0 {

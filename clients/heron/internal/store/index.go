@@ -27,7 +27,7 @@ const (
 // packIndexItem is fatal for a result that would corrupt transferIndex. The transition gives none.
 func (s *Store) packIndexItem(transferIndex uint32, result uint8) uint32 {
 	if result >= types.ResultCount {
-		s.check("index a block", fmt.Errorf("transfer %d has result=%d, expected below %d", transferIndex, result, types.ResultCount))
+		s.checkError("index a block", fmt.Errorf("transfer %d has result=%d, expected below %d", transferIndex, result, types.ResultCount))
 	}
 	return transferIndex<<resultBits | uint32(result)
 }
@@ -76,7 +76,7 @@ func (b *Batch) indexTransfers(entry *Entry, block *types.Block) {
 // DeleteIndex deletes the index entries of a finalized block that was indexed without a retention limit.
 func (b *Batch) DeleteIndex(block *types.Block) {
 	for key := range groupBySender(makeKey(prefixIndex), block.Body.Transfers) {
-		b.delete(key)
+		b.deleteKey(key)
 	}
 }
 
@@ -194,7 +194,7 @@ func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	if err != nil {
 		_, blockErr := r.store.ReadBlock(entry) // It records any damage.
 		if IsResourceError(blockErr) || blockErr == nil && IsSystemError(err) {
-			r.store.check(fmt.Sprintf("read block %s", entry.Root), errors.Join(err, blockErr))
+			r.store.checkError(fmt.Sprintf("read block %s", entry.Root), errors.Join(err, blockErr))
 		}
 		return nil
 	}

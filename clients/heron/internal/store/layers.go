@@ -99,14 +99,14 @@ func (s *Store) openLayers(path string) (_ *layers, err error) {
 		}
 	}
 	opened := new(layers)
-	if err := opened.open(s.FS, paths); err != nil {
+	if err := opened.openLayers(s.FS, paths); err != nil {
 		return nil, errors.Join(fmt.Errorf("snapshot %s: %w", path, err), opened.Close())
 	}
 	return opened, nil
 }
 
-func (l *layers) open(fileSystem vfs.FS, paths []string) error {
-	if err := l.full.open(fileSystem, paths[0], &l.full.fullFooter); err != nil {
+func (l *layers) openLayers(fileSystem vfs.FS, paths []string) error {
+	if err := l.full.openFile(fileSystem, paths[0], &l.full.fullFooter); err != nil {
 		return err
 	}
 	l.manifest, l.full.chunks = &l.full.Manifest, state.DescribeChunks(&l.full.Manifest)
@@ -116,7 +116,7 @@ func (l *layers) open(fileSystem vfs.FS, paths []string) error {
 	for _, path := range paths[1:] {
 		delta, lowerCount := new(deltaLayer), state.CountChunks(l.manifest)
 		l.deltas = append(l.deltas, delta)
-		if err := delta.open(fileSystem, path, &delta.deltaFooter); err != nil {
+		if err := delta.openFile(fileSystem, path, &delta.deltaFooter); err != nil {
 			return err
 		}
 		l.manifest = &delta.Manifest
@@ -145,8 +145,8 @@ func (l *layers) Close() (err error) {
 	return err
 }
 
-// open also decodes the file's footer.
-func (f *layerFile) open(fileSystem vfs.FS, path string, footer any) error {
+// openFile also decodes the file's footer.
+func (f *layerFile) openFile(fileSystem vfs.FS, path string, footer any) error {
 	file, err := fileSystem.Open(path)
 	if IsSystemError(err) {
 		return err
@@ -255,7 +255,7 @@ func (s *Store) writeLayers(directory string, chunks *state.Chunks, base *snapsh
 	for keptCount >= deltasPerMerge-1 && lower.deltas[keptCount-(deltasPerMerge-1)].Tier == tier {
 		keptCount, tier = keptCount-(deltasPerMerge-1), tier+1
 	}
-	s.check("create a snapshot's directory", s.FS.MkdirAll(directory, 0o700))
+	s.checkError("create a snapshot's directory", s.FS.MkdirAll(directory, 0o700))
 	err = s.FS.Link(lower.full.path, s.getLayerPath(directory, 0))
 	for index, delta := range lower.deltas[:keptCount] {
 		err = errors.Join(err, s.FS.Link(delta.path, s.getLayerPath(directory, index+1)))

@@ -26,11 +26,11 @@ func newStateHistory(store *Store, accountCount int) *stateHistory {
 	h := &stateHistory{store: store, random: rand.New(rand.NewPCG(1, 2))}
 	h.state = state.DescribeChunks(&types.StateManifest{Core: types.StateCore{Members: make([]types.Member, 2)}}).BuildState().Clone()
 	h.state.AdoptLedgers(6000)
-	h.change(accountCount, 0)
+	h.changeAccounts(accountCount, 0)
 	return h
 }
 
-func (h *stateHistory) change(addedCount, changedCount int) {
+func (h *stateHistory) changeAccounts(addedCount, changedCount int) {
 	h.state.Commit()
 	h.state = h.state.Clone()
 	for range addedCount {
@@ -47,8 +47,8 @@ func (h *stateHistory) change(addedCount, changedCount int) {
 	h.entries = append(h.entries, entry)
 }
 
-// save returns the snapshot's number of deltas and the size of its new layer. Only the last two snapshots stay.
-func (h *stateHistory) save(t testing.TB) (deltaCount int, writtenBytes int64) {
+// saveSnapshot returns the snapshot's number of deltas and the size of its new layer. Only the last two snapshots stay.
+func (h *stateHistory) saveSnapshot(t testing.TB) (deltaCount int, writtenBytes int64) {
 	entry := h.entries[len(h.entries)-1]
 	h.store.WriteSnapshot(entry.GetSnapshotID(), h.state)
 	if ids := h.store.ListSnapshots(); len(ids) > 2 {
@@ -69,22 +69,22 @@ func TestLayeredSnapshotsSurviveAPowerLossThroughMergesAndGrowth(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	h := newStateHistory(openInMemory(t, fileSystem), 3*4096-100)
 	h.store.minLayeredBytes = 0
-	_, fullBytes := h.save(t)
+	_, fullBytes := h.saveSnapshot(t)
 	for number := 1; number <= 66; number++ {
-		h.change(3, 10)
-		deltaCount, writtenBytes := h.save(t)
+		h.changeAccounts(3, 10)
+		deltaCount, writtenBytes := h.saveSnapshot(t)
 		if expected := number/64 + number/8%8 + number%8; deltaCount != expected || writtenBytes > fullBytes/8 {
 			t.Fatalf("snapshot %d has %d deltas and %d new bytes, expected %d and at most %d", number, deltaCount, writtenBytes, expected, fullBytes/8)
 		}
 		if number%7 == 1 { // LoadState checks each chunk against the header's state root.
 			_, err := openInMemory(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})).LoadState(h.entries[number], nil)
-			check(t, err)
+			checkError(t, err)
 		}
 	}
-	h.change(0, 50_000)
-	h.save(t)
-	h.change(0, 1)
-	if deltaCount, _ := h.save(t); deltaCount != 0 {
+	h.changeAccounts(0, 50_000)
+	h.saveSnapshot(t)
+	h.changeAccounts(0, 1)
+	if deltaCount, _ := h.saveSnapshot(t); deltaCount != 0 {
 		t.Fatalf("delta count=%d after most accounts have changed, expected a full layer", deltaCount)
 	}
 }
@@ -95,29 +95,29 @@ func TestDamagedLayerIsNeitherLoadedNorExtended(t *testing.T) {
 		"missing base": func(directory string) error { return os.Remove(filepath.Join(directory, "0")) },
 		"changed patch": func(directory string) error {
 			data, err := os.ReadFile(filepath.Join(directory, "3"))
-			check(t, err)
+			checkError(t, err)
 			data[5] ^= 1
 			return os.WriteFile(filepath.Join(directory, "3"), data, 0o600)
 		},
 	} {
 		s, err := openDirectory(t.TempDir())
-		check(t, err)
+		checkError(t, err)
 		s.minLayeredBytes = 0
 		h := newStateHistory(s, 4096)
 		for range deltasPerMerge {
-			h.change(0, 10)
-			h.save(t)
+			h.changeAccounts(0, 10)
+			h.saveSnapshot(t)
 		}
 		damaged := h.entries[len(h.entries)-1]
-		check(t, damage(s.getSnapshotPath(damaged.GetSnapshotID())))
+		checkError(t, damage(s.getSnapshotPath(damaged.GetSnapshotID())))
 		if _, err := s.LoadState(damaged, nil); err == nil || IsSystemError(err) {
 			t.Errorf("%s: error=%v, expected damage", name, err)
 		}
-		h.change(0, 10)
-		if deltaCount, _ := h.save(t); deltaCount != 0 {
+		h.changeAccounts(0, 10)
+		if deltaCount, _ := h.saveSnapshot(t); deltaCount != 0 {
 			t.Errorf("%s: delta count=%d, expected a full layer", name, deltaCount)
 		}
-		check(t, s.Close())
+		checkError(t, s.Close())
 	}
 }
 
@@ -140,14 +140,14 @@ func BenchmarkEpochSnapshot(b *testing.B) {
 	defer s.Close()
 	h := newStateHistory(s, 10_000_000)
 	startedAt := time.Now()
-	_, fullBytes := h.save(b)
+	_, fullBytes := h.saveSnapshot(b)
 	fullDuration := time.Since(startedAt)
 	var totalBytes int64
 	for b.Loop() {
 		b.StopTimer()
-		h.change(0, 100_000)
+		h.changeAccounts(0, 100_000)
 		b.StartTimer()
-		_, writtenBytes := h.save(b)
+		_, writtenBytes := h.saveSnapshot(b)
 		totalBytes += writtenBytes
 	}
 	entry := h.entries[len(h.entries)-1]

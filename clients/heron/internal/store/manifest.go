@@ -66,7 +66,7 @@ type databaseFS struct {
 
 func (d databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(path, category)
-	d.store.check("create a file of the index", err)
+	d.store.checkError("create a file of the index", err)
 	checked := checkedFile{file, d.store}
 	if fileNumber, isManifest := parseManifestName(d.PathBase(path)); isManifest {
 		return &manifestFile{checked, filePrefix{FileNumber: fileNumber}}, nil
@@ -77,12 +77,12 @@ func (d databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 func (d databaseFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	d.store.logs.forgetLog(oldPath)
 	file, err := d.FS.ReuseForWrite(oldPath, newPath, category)
-	d.store.check("reuse a log", err)
+	d.store.checkError("reuse a log", err)
 	return d.store.logs.wrapIfLog(checkedFile{file, d.store}, newPath), nil
 }
 
 func (d databaseFS) Rename(oldPath, newPath string) error {
-	d.store.check("rename a file of the index", d.FS.Rename(oldPath, newPath))
+	d.store.checkError("rename a file of the index", d.FS.Rename(oldPath, newPath))
 	return nil
 }
 
@@ -107,22 +107,22 @@ type checkedFile struct {
 
 func (f checkedFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
-	f.store.check("write the index", err)
+	f.store.checkError("write the index", err)
 	return count, nil
 }
 
 func (f checkedFile) Close() error {
-	f.store.check("close a file of the index", f.File.Close())
+	f.store.checkError("close a file of the index", f.File.Close())
 	return nil
 }
 
 func (f checkedFile) Sync() error {
-	f.store.check("fsync the index", f.File.Sync())
+	f.store.checkError("fsync the index", f.File.Sync())
 	return nil
 }
 
 func (f checkedFile) SyncData() error {
-	f.store.check("fsync the index", f.File.SyncData())
+	f.store.checkError("fsync the index", f.File.SyncData())
 	return nil
 }
 
@@ -138,7 +138,7 @@ func (f *manifestFile) Write(data []byte) (int, error) {
 }
 
 func (f *manifestFile) Sync() error {
-	f.store.check("fsync the manifest", f.File.Sync())
+	f.store.checkError("fsync the manifest", f.File.Sync())
 	f.store.syncDirectory(f.store.getPath(databaseDirectory))
 	f.store.writeDurableMarker(f.store.manifestMarker, &f.written)
 	return nil

@@ -41,15 +41,16 @@ func (s *Store) openMarker(path string, value any) (vfs.File, error) {
 func (s *Store) writeMarker(marker vfs.File, value any) {
 	data := ssz.Marshal(value)
 	_, err := marker.WriteAt(binary.LittleEndian.AppendUint32(data, computeChecksum(data)), 0)
-	s.check("write an fsync marker", err)
+	s.checkError("write an fsync marker", err)
 }
 
 func (s *Store) writeDurableMarker(marker vfs.File, value any) {
 	s.writeMarker(marker, value)
-	s.check("fsync a marker", marker.SyncData())
+	s.checkError("fsync a marker", marker.SyncData())
 }
 
 // NewDamageError describes damage that the node cannot repair, and names the cure.
 func (s *Store) NewDamageError(cause error) error {
-	return fmt.Errorf("NODE-STORE-3: the store in %s is damaged: %w; acknowledged transfers may be missing, so move the directory away to sync again, and resubmit them", s.Directory, cause)
+	return fmt.Errorf("NODE-STORE-3: the store in %s is damaged: %w; "+
+		"acknowledged transfers may be missing, so move the directory away to sync again, and resubmit them", s.Directory, cause)
 }

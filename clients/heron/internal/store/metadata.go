@@ -32,32 +32,32 @@ type addressBook struct {
 }
 
 // GetNetwork returns nil for an empty store.
-func (s *Store) GetNetwork() *Network { return load[Network](s, []byte{keyNetwork}) }
+func (s *Store) GetNetwork() *Network { return loadValue[Network](s, []byte{keyNetwork}) }
 
 // PutNetwork marks the store as initialized.
-func (b *Batch) PutNetwork(network *Network) { b.put([]byte{keyNetwork}, network) }
+func (b *Batch) PutNetwork(network *Network) { b.putValue([]byte{keyNetwork}, network) }
 
 // GetFinality returns nil for an empty store.
-func (s *Store) GetFinality() *Finality { return load[Finality](s, []byte{keyFinality}) }
+func (s *Store) GetFinality() *Finality { return loadValue[Finality](s, []byte{keyFinality}) }
 
 // PutFinality replaces the finalized block.
-func (b *Batch) PutFinality(finality *Finality) { b.put([]byte{keyFinality}, finality) }
+func (b *Batch) PutFinality(finality *Finality) { b.putValue([]byte{keyFinality}, finality) }
 
 // GetAnchorRecord returns the record of the latest checkpoint sync, or nil.
 func (s *Store) GetAnchorRecord() *types.FinalizedRecord {
-	return load[types.FinalizedRecord](s, []byte{keyAnchorRecord})
+	return loadValue[types.FinalizedRecord](s, []byte{keyAnchorRecord})
 }
 
 // PutAnchorRecord stores the record of a checkpoint sync (SYNC-JUMP-3).
 func (b *Batch) PutAnchorRecord(record *types.FinalizedRecord) {
-	b.put([]byte{keyAnchorRecord}, record)
+	b.putValue([]byte{keyAnchorRecord}, record)
 }
 
 // GetPin returns the pin that was last established, or nil.
-func (s *Store) GetPin() *Pin { return load[Pin](s, []byte{keyPin}) }
+func (s *Store) GetPin() *Pin { return loadValue[Pin](s, []byte{keyPin}) }
 
 // PutPin records that a pin is established.
-func (b *Batch) PutPin(pin *Pin) { b.put([]byte{keyPin}, pin) }
+func (b *Batch) PutPin(pin *Pin) { b.putValue([]byte{keyPin}, pin) }
 
 // WasSynced reports whether MarkSynced was ever called (SYNC-MARKER-1). It does not read the disk.
 func (s *Store) WasSynced() bool { return s.wasSynced.Load() }
@@ -65,7 +65,7 @@ func (s *Store) WasSynced() bool { return s.wasSynced.Load() }
 // MarkSynced durably records that the node has been synced.
 func (s *Store) MarkSynced() {
 	if !s.WasSynced() {
-		s.Write(func(batch *Batch) { batch.put([]byte{keyWasSynced}, new(true)) })
+		s.Write(func(batch *Batch) { batch.putValue([]byte{keyWasSynced}, new(true)) })
 		s.Sync()
 		s.wasSynced.Store(true)
 	}
@@ -73,31 +73,31 @@ func (s *Store) MarkSynced() {
 
 // GetAddressBook returns the saved entries.
 func (s *Store) GetAddressBook() []addressbook.SavedEntry {
-	return cmp.Or(load[addressBook](s, []byte{keyAddressBook}), new(addressBook)).Entries
+	return cmp.Or(loadValue[addressBook](s, []byte{keyAddressBook}), new(addressBook)).Entries
 }
 
 // SaveAddressBook durably replaces the saved entries.
 func (s *Store) SaveAddressBook(entries []addressbook.SavedEntry) {
-	s.Write(func(batch *Batch) { batch.put([]byte{keyAddressBook}, &addressBook{entries}) })
+	s.Write(func(batch *Batch) { batch.putValue([]byte{keyAddressBook}, &addressBook{entries}) })
 	s.Sync()
 }
 
 // GetHandoff returns the handoff from setNumber, or nil.
 func (s *Store) GetHandoff(setNumber uint64) *types.FinalizedRecord {
-	return load[types.FinalizedRecord](s, makeKey(prefixHandoff, setNumber))
+	return loadValue[types.FinalizedRecord](s, makeKey(prefixHandoff, setNumber))
 }
 
 // PutHandoff stores a verified handoff.
 func (b *Batch) PutHandoff(record *types.FinalizedRecord) {
-	b.put(makeKey(prefixHandoff, record.SetNumber), record)
+	b.putValue(makeKey(prefixHandoff, record.SetNumber), record)
 }
 
 // GetHighestCertificate returns the certificate that was last the highest (FC-CERT-2), or nil.
 func (s *Store) GetHighestCertificate() *types.Certificate {
-	return load[types.Certificate](s, []byte{keyCertificate})
+	return loadValue[types.Certificate](s, []byte{keyCertificate})
 }
 
 // PutHighestCertificate replaces the highest certificate.
 func (b *Batch) PutHighestCertificate(certificate *types.Certificate) {
-	b.put([]byte{keyCertificate}, certificate)
+	b.putValue([]byte{keyCertificate}, certificate)
 }

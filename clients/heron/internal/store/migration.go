@@ -14,7 +14,7 @@ import (
 
 // migrateFormat converts a store of an earlier format. Each step can be repeated after a crash.
 func (s *Store) migrateFormat() error {
-	version := *cmp.Or(load[uint64](s, []byte{keyVersion}), new(uint64))
+	version := *cmp.Or(loadValue[uint64](s, []byte{keyVersion}), new(uint64))
 	if version > formatVersion {
 		return fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, version, formatVersion)
 	}
@@ -24,11 +24,11 @@ func (s *Store) migrateFormat() error {
 	s.indexProofSlots()
 	s.Write(func(batch *Batch) {
 		batch.migrateAddressBook()
-		s.check("delete a range", batch.batch.DeleteRange(makeKey(prefixFinalization), makeKey(prefixFinalization+1), nil))
-		batch.put([]byte{keyVersion}, new(uint64(formatVersion)))
+		s.checkError("delete a range", batch.batch.DeleteRange(makeKey(prefixFinalization), makeKey(prefixFinalization+1), nil))
+		batch.putValue([]byte{keyVersion}, new(uint64(formatVersion)))
 	})
 	// An earlier program must refuse the store before that has content which it would ignore.
-	s.check("fsync the format version", s.db.LogData(nil, pebble.Sync))
+	s.checkError("fsync the format version", s.db.LogData(nil, pebble.Sync))
 	return nil
 }
 
@@ -39,7 +39,7 @@ func (s *Store) indexProofSlots() {
 		s.Write(func(batch *Batch) {
 			first := start
 			start = nil
-			s.scan(first, func(key, value []byte) bool {
+			s.scanKeys(first, func(key, value []byte) bool {
 				if batch.batch.Count() == maxBatchKeys {
 					start = slices.Clone(key)
 					return false
@@ -60,7 +60,7 @@ func (b *Batch) migrateAddressBook() {
 			PeerAddress []byte `limit:"128"`
 		} `limit:"2048"`
 	}
-	old := load[version1Book](b.store, []byte{keyVersion1Book})
+	old := loadValue[version1Book](b.store, []byte{keyVersion1Book})
 	if old == nil {
 		return
 	}
@@ -69,6 +69,6 @@ func (b *Batch) migrateAddressBook() {
 		entry := wire.PeerEntry{PublicKey: record.PublicKey, Member: record.Member, PeerAddress: record.PeerAddress}
 		book.Entries = append(book.Entries, addressbook.SavedEntry{Entry: entry, Reporter: record.Member})
 	}
-	b.put([]byte{keyAddressBook}, &book)
-	b.delete([]byte{keyVersion1Book})
+	b.putValue([]byte{keyAddressBook}, &book)
+	b.deleteKey([]byte{keyVersion1Book})
 }

@@ -22,10 +22,10 @@ func TestFormat2IsConvertedInSeveralBatches(t *testing.T) {
 		for slot := range uint64(recordCount) {
 			position := types.NewPlainPosition(slot)
 			proof := types.FinalityProof{Data: types.NewFinalizeData(position, types.Root{}, types.Root{}), Commit: types.Aggregate{Bits: ssz.NewBitlist(1)}}
-			batch.put(makeKey(prefixRecord, slot, slot), &types.FinalizedRecord{Proof: proof, SourceHeader: types.BlockHeader{Position: position}})
+			batch.putValue(makeKey(prefixRecord, slot, slot), &types.FinalizedRecord{Proof: proof, SourceHeader: types.BlockHeader{Position: position}})
 		}
 		batch.putBytes(makeKey(prefixFinalization, 1), make([]byte, 16))
-		batch.put([]byte{keyVersion}, new(uint64(2)))
+		batch.putValue([]byte{keyVersion}, new(uint64(2)))
 	})
 	if err := old.Close(); err != nil {
 		t.Fatal(err)
@@ -40,7 +40,7 @@ func TestFormat2IsConvertedInSeveralBatches(t *testing.T) {
 	if count := len(slices.Collect(s.ListProofEpochs(&types.Config{SlotsPerEpoch: 1}))); count != recordCount || s.GetRecord(last, last) == nil {
 		t.Errorf("%d epochs count, expected %d and the last record", count, recordCount)
 	}
-	s.scan(makeKey(prefixFinalization), func(key, _ []byte) bool {
+	s.scanKeys(makeKey(prefixFinalization), func(key, _ []byte) bool {
 		t.Errorf("the time of finalization with key=%x remains", key)
 		return true
 	})

@@ -24,11 +24,11 @@ func (s *Store) freeRanges(slot uint64, ranges []byteRange) {
 	}
 	s.Sync() // A power loss must not restore an entry whose bytes are freed.
 	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(slot), vfs.WriteCategoryUnspecified)
-	s.check("open a block file", err)
+	s.checkError("open a block file", err)
 	for _, freed := range ranges {
 		err = errors.Join(err, punchHole(file, freed))
 	}
-	s.check("free space in a block file", errors.Join(err, file.Close()))
+	s.checkError("free space in a block file", errors.Join(err, file.Close()))
 }
 
 // FreeBlock frees the bytes of a block whose entry is not stored.
@@ -47,7 +47,7 @@ func (s *Store) FreePrunedBlock(entry *Entry, keptSlot uint64) {
 // FreeOrphanedBlocks frees everything but the canonical blocks in the block files that end at or before
 // closedSlot, once for each block file. No block of those slots may be appended during the call.
 func (s *Store) FreeOrphanedBlocks(closedSlot uint64) {
-	startSlot := *cmp.Or(load[uint64](s, []byte{keyFreedSlot}), new(uint64))
+	startSlot := *cmp.Or(loadValue[uint64](s, []byte{keyFreedSlot}), new(uint64))
 	endSlot := (closedSlot + 1) / slotsPerBlockFile * slotsPerBlockFile
 	if endSlot <= startSlot {
 		return
@@ -57,13 +57,13 @@ func (s *Store) FreeOrphanedBlocks(closedSlot uint64) {
 			s.freeRanges(firstSlot, s.listOrphanedRanges(firstSlot))
 		}
 	}
-	s.Write(func(batch *Batch) { batch.put([]byte{keyFreedSlot}, &endSlot) })
+	s.Write(func(batch *Batch) { batch.putValue([]byte{keyFreedSlot}, &endSlot) })
 }
 
 // listOrphanedRanges returns the parts of a block file that no canonical block occupies.
 func (s *Store) listOrphanedRanges(firstSlot uint64) (orphaned []byteRange) {
 	info, err := s.FS.Stat(s.getBlockFilePath(firstSlot))
-	s.check("stat a block file", err)
+	s.checkError("stat a block file", err)
 	occupied := []byteRange{{uint64(info.Size()), uint64(info.Size())}}
 	s.ScanCanonical(types.NewPlainPosition(firstSlot), func(entry *Entry) bool {
 		if entry.Header.GetSlot() >= firstSlot+slotsPerBlockFile {

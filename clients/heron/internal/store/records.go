@@ -16,24 +16,24 @@ func makeProofSlotKey(recordKey []byte, record *types.FinalizedRecord) []byte {
 }
 
 func (b *Batch) putProofSlot(recordKey []byte, record *types.FinalizedRecord) {
-	b.put(makeProofSlotKey(recordKey, record), new(record.SourceHeader.GetSlot()))
+	b.putValue(makeProofSlotKey(recordKey, record), new(record.SourceHeader.GetSlot()))
 }
 
 // PutRecord stores an adopted or backfilled record (NODE-STORE-5).
 func (b *Batch) PutRecord(record *types.FinalizedRecord, horizon types.Position) {
 	key := makeRecordKey(record.SourceHeader.Position, horizon)
-	b.put(key, record)
+	b.putValue(key, record)
 	b.putProofSlot(key, record)
 }
 
 // GetRecord returns the record that was adopted for a source block and horizon, or nil.
 func (s *Store) GetRecord(source, horizon types.Position) *types.FinalizedRecord {
-	return load[types.FinalizedRecord](s, makeRecordKey(source, horizon))
+	return loadValue[types.FinalizedRecord](s, makeRecordKey(source, horizon))
 }
 
 // FindRecord returns the first stored record whose source block is at or after position, or nil.
 func (s *Store) FindRecord(position types.Position) (record *types.FinalizedRecord) {
-	s.scan(makePositionKey(prefixRecord, position), func(_, value []byte) bool {
+	s.scanKeys(makePositionKey(prefixRecord, position), func(_, value []byte) bool {
 		record = decodeValue[types.FinalizedRecord](s, value)
 		return false
 	})
@@ -42,13 +42,13 @@ func (s *Store) FindRecord(position types.Position) (record *types.FinalizedReco
 
 // DeleteRecords deletes the records whose source block is at position.
 func (b *Batch) DeleteRecords(position types.Position) {
-	b.store.scan(makePositionKey(prefixRecord, position), func(key, value []byte) bool {
+	b.store.scanKeys(makePositionKey(prefixRecord, position), func(key, value []byte) bool {
 		record := decodeValue[types.FinalizedRecord](b.store, value)
 		if record.SourceHeader.Position != position {
 			return false
 		}
-		b.delete(key)
-		b.delete(makeProofSlotKey(key, record))
+		b.deleteKey(key)
+		b.deleteKey(makeProofSlotKey(key, record))
 		return true
 	})
 }
@@ -60,7 +60,7 @@ func (s *Store) ListProofEpochs(config *types.Config) iter.Seq[uint64] {
 		defer iterator.Close()
 		for isValid := iterator.Last(); s.checkSeek(iterator, isValid); {
 			slot := binary.BigEndian.Uint64(iterator.Key()[1:])
-			if !yield(config.Epoch(slot)) {
+			if !yield(config.GetEpoch(slot)) {
 				return
 			}
 			isValid = iterator.SeekLT(makeKey(prefixProofSlot, config.EpochStart(slot)))
@@ -70,8 +70,8 @@ func (s *Store) ListProofEpochs(config *types.Config) iter.Seq[uint64] {
 
 // FindLowestSourceSlot returns the slot of the lowest source block among the records whose proof's block slot is in epoch.
 func (s *Store) FindLowestSourceSlot(config *types.Config, epoch uint64) (lowestSlot uint64, isFound bool) {
-	s.scan(makeKey(prefixProofSlot, epoch*config.SlotsPerEpoch), func(key, value []byte) bool {
-		if config.Epoch(binary.BigEndian.Uint64(key[1:])) != epoch {
+	s.scanKeys(makeKey(prefixProofSlot, epoch*config.SlotsPerEpoch), func(key, value []byte) bool {
+		if config.GetEpoch(binary.BigEndian.Uint64(key[1:])) != epoch {
 			return false
 		}
 		if slot := *decodeValue[uint64](s, value); !isFound || slot < lowestSlot {

@@ -67,16 +67,16 @@ func (s *Store) newSnapshotBase(id SnapshotID, chunks *state.Chunks) *snapshotBa
 // WriteSnapshot durably stores a state. Calls must not overlap.
 func (s *Store) WriteSnapshot(id SnapshotID, postState *state.State) {
 	temporaryPath, chunks := s.getPath(snapshotDirectory, "partial"), postState.GetChunks()
-	s.check("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
+	s.checkError("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
 	isLayered := s.writeLayers(temporaryPath, chunks, s.snapshotBase.Load())
 	if !isLayered {
-		s.check("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
+		s.checkError("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
 		s.writeFullLayer(temporaryPath, chunks)
 	}
 	if slices.Contains(s.ListSnapshots(), id) { // A rename cannot replace a directory.
 		s.DeleteSnapshot(id)
 	}
-	s.check("rename a snapshot", s.FS.Rename(temporaryPath, s.getSnapshotPath(id)))
+	s.checkError("rename a snapshot", s.FS.Rename(temporaryPath, s.getSnapshotPath(id)))
 	s.syncDirectory(s.getPath(snapshotDirectory))
 	s.snapshotBase.Store(s.newSnapshotBase(id, chunks))
 }
@@ -93,11 +93,11 @@ func (s *Store) DeleteSnapshot(id SnapshotID) {
 	defer s.snapshotMutex.Unlock()
 	// The rename is atomic, so no reader and no restart finds only some of its layers.
 	deletedPath := s.getPath(snapshotDirectory, "deleted")
-	s.check("delete a snapshot", s.FS.RemoveAll(deletedPath))
+	s.checkError("delete a snapshot", s.FS.RemoveAll(deletedPath))
 	if err := s.FS.Rename(s.getSnapshotPath(id), deletedPath); !errors.Is(err, fs.ErrNotExist) {
-		s.check("delete a snapshot", err)
+		s.checkError("delete a snapshot", err)
 		s.syncDirectory(s.getPath(snapshotDirectory))
-		s.check("delete a snapshot", s.FS.RemoveAll(deletedPath))
+		s.checkError("delete a snapshot", s.FS.RemoveAll(deletedPath))
 	}
 }
 
@@ -187,14 +187,14 @@ func (s *Store) ReadSavedChunk(root types.Root) []byte {
 // DeleteSavedChunks removes what SaveChunk wrote.
 func (s *Store) DeleteSavedChunks() {
 	for _, name := range s.listDirectory(chunkDirectory) {
-		s.check("delete a chunk", s.FS.Remove(s.getPath(chunkDirectory, name)))
+		s.checkError("delete a chunk", s.FS.Remove(s.getPath(chunkDirectory, name)))
 	}
 }
 
 // WriteDivergence saves the files of FC-DIVERGE-2 and returns their directory.
 func (s *Store) WriteDivergence(block *types.Block, preState, postState *state.State) string {
 	directory := s.getPath(divergedDirectory, block.Root.String())
-	s.check("create a directory", s.FS.MkdirAll(directory, 0o700))
+	s.checkError("create a directory", s.FS.MkdirAll(directory, 0o700))
 	for name, saved := range map[string]*state.State{"pre_state.ssz": preState, "post_state.ssz": postState} {
 		s.writeFile(s.FS.PathJoin(directory, name), true, func(file vfs.File) error { return state.WriteEncoding(file, saved.GetChunks()) })
 	}

@@ -119,10 +119,10 @@ func Open(options Options) (*Store, error) {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
-	if err := s.HeldLog.open(s); err != nil {
+	if err := s.HeldLog.recoverFiles(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.wasSynced.Store(load[bool](s, []byte{keyWasSynced}) != nil)
+	s.wasSynced.Store(loadValue[bool](s, []byte{keyWasSynced}) != nil)
 	return s, nil
 }
 
@@ -145,7 +145,7 @@ func (s *Store) openDatabase() (err error) {
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 200, MaxOpenFiles: 256,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { s.check("run a background job", err) },
+			BackgroundError: func(err error) { s.checkError("run a background job", err) },
 			// The default is fatal. The read that finds the damage returns the error too, and its caller decides.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
@@ -184,7 +184,7 @@ func (s *Store) getPath(elements ...string) string {
 	return s.FS.PathJoin(s.Directory, s.FS.PathJoin(elements...))
 }
 
-func (s *Store) check(operation string, err error) {
+func (s *Store) checkError(operation string, err error) {
 	if err != nil && pebble.IsCorruptionError(err) {
 		s.Fatal(s.NewDamageError(err))
 	} else if err != nil {
@@ -208,12 +208,12 @@ func (s *Store) Write(fill func(batch *Batch)) {
 		s.entries.addWriters(1)
 		defer s.entries.addWriters(-1)
 	}
-	s.check("commit a batch", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	s.checkError("commit a batch", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 }
 
-func (b *Batch) putBytes(key, value []byte) { b.store.check("put", b.batch.Set(key, value, nil)) }
-func (b *Batch) put(key []byte, value any)  { b.putBytes(key, ssz.Marshal(value)) }
-func (b *Batch) delete(key []byte)          { b.store.check("delete", b.batch.Delete(key, nil)) }
+func (b *Batch) putBytes(key, value []byte)     { b.store.checkError("put", b.batch.Set(key, value, nil)) }
+func (b *Batch) putValue(key []byte, value any) { b.putBytes(key, ssz.Marshal(value)) }
+func (b *Batch) deleteKey(key []byte)           { b.store.checkError("delete", b.batch.Delete(key, nil)) }
 
 func makeKey(prefix byte, numbers ...uint64) []byte {
 	key := append(make([]byte, 0, 49), prefix)
@@ -239,24 +239,24 @@ func makePositionKey(prefix byte, position types.Position) []byte {
 
 func decodeValue[T any](s *Store, data []byte) *T {
 	value, err := ssz.Decode[T](data)
-	s.check("decode a value", err)
+	s.checkError("decode a value", err)
 	return value
 }
 
-// load returns nil for a missing key.
-func load[T any](s *Store, key []byte) *T {
+// loadValue returns nil for a missing key.
+func loadValue[T any](s *Store, key []byte) *T {
 	data, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
-	s.check("read a value", err)
+	s.checkError("read a value", err)
 	defer closer.Close()
 	return decodeValue[T](s, data)
 }
 
 func (s *Store) newIterator(prefix byte) *pebble.Iterator {
 	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
-	s.check("open an iterator", err)
+	s.checkError("open an iterator", err)
 	return iterator
 }
 
@@ -264,19 +264,19 @@ func (s *Store) newIterator(prefix byte) *pebble.Iterator {
 // never looks like a missing key.
 func (s *Store) checkSeek(iterator *pebble.Iterator, isValid bool) bool {
 	if !isValid {
-		s.check("iterate", iterator.Error())
+		s.checkError("iterate", iterator.Error())
 	}
 	return isValid
 }
 
 func (s *Store) getValue(iterator *pebble.Iterator) []byte {
 	value, err := iterator.ValueAndErr()
-	s.check("read a value", err)
+	s.checkError("read a value", err)
 	return value
 }
 
-// scan visits the keys with start's prefix from start on, until visit returns false.
-func (s *Store) scan(start []byte, visit func(key, value []byte) bool) {
+// scanKeys visits the keys with start's prefix from start on, until visit returns false.
+func (s *Store) scanKeys(start []byte, visit func(key, value []byte) bool) {
 	iterator := s.newIterator(start[0])
 	defer iterator.Close()
 	for isValid := iterator.SeekGE(start); s.checkSeek(iterator, isValid) && visit(iterator.Key(), s.getValue(iterator)); {

@@ -16,12 +16,12 @@ func openDirectory(directory string) (*Store, error) {
 func openInMemory(t *testing.T, fileSystem vfs.FS) *Store {
 	t.Helper()
 	s, err := Open(Options{FS: fileSystem, Directory: "/store", Fatal: func(err error) { panic(err) }})
-	check(t, err)
-	t.Cleanup(func() { check(t, s.Close()) })
+	checkError(t, err)
+	t.Cleanup(func() { checkError(t, s.Close()) })
 	return s
 }
 
-func check(t *testing.T, err error) {
+func checkError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -37,23 +37,23 @@ func TestDamageToSyncedWritesIsFatal(t *testing.T) {
 	} {
 		directory, killed := t.TempDir(), t.TempDir()
 		s, err := openDirectory(directory)
-		check(t, err)
+		checkError(t, err)
 		for index := range byte(50) {
 			s.Write(func(batch *Batch) { batch.PutHeld(&Held{Hash: [32]byte{index}}) })
 			s.Sync()
 		}
-		check(t, os.CopyFS(killed, os.DirFS(directory)))
-		check(t, s.Close())
+		checkError(t, os.CopyFS(killed, os.DirFS(directory)))
+		checkError(t, s.Close())
 		logs, _ := filepath.Glob(filepath.Join(killed, databaseDirectory, "*.log"))
 		log, err := os.ReadFile(logs[0])
-		check(t, err)
-		check(t, os.WriteFile(logs[0], damage(log), 0o600))
+		checkError(t, err)
+		checkError(t, os.WriteFile(logs[0], damage(log), 0o600))
 		for range 2 { // A second start must not get past the damage either.
 			s, err = openDirectory(killed)
 			if (err == nil) != (name == "none") {
 				t.Fatalf("damage=%s: error=%v", name, err)
 			} else if err == nil {
-				check(t, s.Close())
+				checkError(t, s.Close())
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func TestCompactionsRunWithoutTimer(t *testing.T) {
 	s := openInMemory(t, vfs.NewMem())
 	for range flushCount {
 		s.Write(func(batch *Batch) { batch.PutHeld(&Held{}) })
-		check(t, s.db.Flush())
+		checkError(t, s.db.Flush())
 	}
 	if count := s.db.Metrics().Compact.Count; count < 2 {
 		t.Fatalf("compaction count=%d after %d flushes, expected at least 2", count, flushCount)
@@ -75,7 +75,7 @@ func TestCompactionsRunWithoutTimer(t *testing.T) {
 
 func TestDirectoryOfAnotherClientIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(directory, "client"), []byte("other\n"), 0o600))
+	checkError(t, os.WriteFile(filepath.Join(directory, "client"), []byte("other\n"), 0o600))
 	if _, err := openDirectory(directory); err == nil || !strings.Contains(err.Error(), `"other", expected "heron"`) {
 		t.Fatalf("error=%v, expected one that names both clients", err)
 	}

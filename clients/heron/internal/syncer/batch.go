@@ -10,7 +10,7 @@ import (
 // A batch of imports ends with its response, or with the block that passes one of these limits.
 const (
 	maxBatchBytes = 1 << 20
-	maxBatchDelay = 100 * time.Millisecond
+	maxBatchDelay = 500 * time.Millisecond
 )
 
 // importBatch collects a response's blocks while the node is far behind, so that they share a signature batch and an fsync.
@@ -26,10 +26,10 @@ func (b *importBatch) isBatchable(block *types.Block) bool {
 	return b.chain.IsBatchable(block, b.machine.RefreshState() == Syncing)
 }
 
-func (b *importBatch) add(block *types.Block) error {
+func (b *importBatch) addBlock(block *types.Block) error {
 	now := b.chain.Clock.Monotonic()
 	if !b.isBatchable(block) {
-		if err := b.flush(); err != nil {
+		if err := b.importBlocks(); err != nil {
 			return err
 		}
 		return b.importBlock(chain.PreparedBlock{Block: block})
@@ -39,12 +39,12 @@ func (b *importBatch) add(block *types.Block) error {
 	}
 	b.blocks, b.byteCount = append(b.blocks, block), b.byteCount+len(block.GetEncoding())
 	if b.byteCount >= maxBatchBytes || now-b.startedAt >= maxBatchDelay {
-		return b.flush()
+		return b.importBlocks()
 	}
 	return nil
 }
 
-func (b *importBatch) flush() error {
+func (b *importBatch) importBlocks() error {
 	// Another fetch may have imported some meanwhile.
 	blocks, knownCount := b.blocks, 0
 	b.blocks, b.byteCount = nil, 0

@@ -33,10 +33,10 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 			return newUnexpectedError("block %s has parent_root=%s, expected a locator root or the previous block", block.Root, block.Header.ParentRoot)
 		}
 		parents = []types.Root{block.Root}
-		return batch.add(block)
+		return batch.addBlock(block)
 	})
-	if batchErr := batch.flush(); batchErr != nil {
-		s.penalize(batchErr)
+	if batchErr := batch.importBlocks(); batchErr != nil {
+		s.penalizePeer(batchErr)
 		err = batchErr
 	}
 	result.isUnavailable = errors.Is(err, wire.ErrUnavailable) && kind == wire.RequestBlocksAfter
@@ -60,7 +60,7 @@ func (s *server) narrowForkSearch(block *types.Block) error {
 	return errStop
 }
 
-// fetchCertifiedChain fetches the block of the peer's loose certificate, which its head may not descend from.
+// fetchCertifiedChain fetches the block of the peer's unincluded certificate, which its head may not descend from.
 func (s *server) fetchCertifiedChain(result *Result) {
 	certificate := s.task.certificate
 	if certificate == nil {
@@ -70,7 +70,7 @@ func (s *server) fetchCertifiedChain(result *Result) {
 	for hasProgress := !result.isUnavailable; hasProgress && needsCertifiedBlock(s.chain, certificate); {
 		hasProgress = s.fetchBlocks(wire.RequestCertifiedBlocksAfter, result)
 	}
-	_ = s.reject(addLooseCertificate(s.chain, certificate)) // reject has logged the cause.
+	_ = s.rejectData(addUnincludedCertificate(s.chain, certificate)) // reject has logged the cause.
 }
 
 func (s *server) importFetched(prepared chain.PreparedBlock, result *Result) error {
@@ -134,11 +134,11 @@ func (s *server) isSurplus(block *types.Block) bool {
 
 	return len(c.Certificates.ListFunc(func(data *types.VoteData) bool {
 		return data.Position.IsAtOrAfter(position) && slices.Contains(targets, data.BlockRoot) && c.IsMissing(data.BlockRoot)
-	})) == 0 && !s.hasVerifiedLooseCertificate()
+	})) == 0 && !s.hasVerifiedUnincludedCertificate()
 }
 
-// hasVerifiedLooseCertificate also covers a certificate that is too old for the cache.
-func (s *server) hasVerifiedLooseCertificate() bool {
+// hasVerifiedUnincludedCertificate also covers a certificate that is too old for the cache.
+func (s *server) hasVerifiedUnincludedCertificate() bool {
 	certificate := s.task.certificate
 	if !needsCertifiedBlock(s.chain, certificate) {
 		return false

@@ -36,7 +36,7 @@ func verifyDecodedBundle(c *chain.Chain, decoded *types.CheckpointBundle) (_ *Bu
 	}
 	anchor := &decoded.Anchor
 	bundle := &Bundle{record: new(anchor.Record), headers: append(slices.Clip(anchor.Headers), anchor.Record.SourceHeader), extension: c.Sets.StartExtension()}
-	if err := bundle.extension.Add(0, &decoded.Handoffs); err != nil {
+	if err := bundle.extension.AddHandoffs(0, &decoded.Handoffs); err != nil {
 		return nil, err
 	}
 	if err := bundle.extension.VerifyRecord(bundle.record); err != nil {
@@ -76,7 +76,7 @@ func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 	}
 	if f.chain.IsPinUnfinalized(view) {
 		err := bundle.extension.CheckAgainstPin(bundle.record, f.findPinnedHeader(nil))
-		if epoch := f.chain.Rules.Config.Epoch(bundle.record.Proof.Data.Source.Position.GetSlot()); err != nil && epoch < f.chain.Pin.Epoch {
+		if epoch := f.chain.Rules.Config.GetEpoch(bundle.record.Proof.Data.Source.Position.GetSlot()); err != nil && epoch < f.chain.Pin.Epoch {
 			f.chain.Logger.Warn("ignoring --checkpoint-bundle: it is older than --wss-checkpoint, and the validator set may have changed in between",
 				"bundle_epoch", epoch, "pin_epoch", f.chain.Pin.Epoch, "error", err)
 			return nil

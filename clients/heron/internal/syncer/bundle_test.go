@@ -13,8 +13,8 @@ import (
 
 func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks, exporter := network.Extend(network.Genesis, 10, true), network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, exporter, blocks...)
+	blocks, exporter := network.ExtendChain(network.Genesis, 10, true), network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.ImportBlocks(t, exporter, blocks...)
 	for pinEpoch, isIgnored := range map[uint64]bool{1: false, 2: true} {
 		pinned := &types.BlockHeader{Position: types.NewPlainPosition(8 * pinEpoch), SetsRoot: types.Root{1}}
 		c := network.OpenChain(t, vfs.NewMem(), chain.Options{Pin: &store.Pin{Root: pinned.Root(), Epoch: pinEpoch}})

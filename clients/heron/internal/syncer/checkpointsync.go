@@ -83,7 +83,7 @@ func (s *server) syncToAnchor() error {
 	}
 	header, chunks, err := proof.VerifyAnchor(&s.chain.Rules.Config, anchor)
 	if err != nil {
-		return s.reject(err)
+		return s.rejectData(err)
 	}
 	if err := s.checkAnchorAncestry(&anchor.Manifest.Core); err != nil {
 		return err
@@ -119,7 +119,7 @@ func (s *server) syncToAnchor() error {
 	}
 	anchorState := chunks.BuildState()
 	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
-		return s.reject(err)
+		return s.rejectData(err)
 	}
 	s.chain.TrustAnchorChain(anchor)
 	return s.adoptCheckpoint(&anchor.Record, block, anchorState)
@@ -184,7 +184,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, peer Peer, stateRoot types.Ro
 		f.setProgress(PhaseState, uint64(chunks.Count()-len(chunks.ListMissing())), uint64(chunks.Count()))
 	}
 	reportProgress()
-	err := (&server{Fetcher: f, ctx: ctx, peer: peer}).request(wire.RequestChunks, request, len(indices), func(data []byte) error {
+	err := (&server{Fetcher: f, ctx: ctx, peer: peer}).sendRequest(wire.RequestChunks, request, len(indices), func(data []byte) error {
 		if err := chunks.Add(indices[0], data); err != nil {
 			return rule.Reject(err)
 		}

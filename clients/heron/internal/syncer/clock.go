@@ -94,7 +94,7 @@ func (m *Monitor) SurveyClocks() ClockSurvey {
 		sampledStake += view.Stakes[member]
 	}
 	peerClockMs := computePeerClock(samples, ownMs, int64(m.config.SlotDurationMs)/6)
-	m.behindMajority.update(view.IsReady && 2*view.GetStake(view.IsAhead) > sampledStake, m.getNow())
+	m.behindMajority.recordCondition(view.IsReady && 2*view.GetStake(view.IsAhead) > sampledStake, m.getNow())
 	isBehind := m.behindMajority.getDuration(m.getNow()) >= m.config.Slots(1)
 	needsClockStake := view.IsReady && types.IsOlder(view.Head.Position.GetSlot(), m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
 	needsSamples := isFar(peerClockMs) || isEndedByPeers(m.reason) || isBehind || needsClockStake

@@ -65,7 +65,7 @@ type conditionTimer struct {
 	startedAt time.Duration
 }
 
-func (t *conditionTimer) update(isTrue bool, now time.Duration) {
+func (t *conditionTimer) recordCondition(isTrue bool, now time.Duration) {
 	if !t.isRunning {
 		t.startedAt = now
 	}

@@ -58,21 +58,21 @@ func (f *Fetcher) GetProgress() Progress {
 	if len(f.machine.ListPeers(func(*wire.Status) bool { return true })) == 0 {
 		return Progress{Phase: PhaseConnecting}
 	}
-	progress := f.progress.get(f.chain.Clock.Monotonic())
+	progress := f.progress.getProgress(f.chain.Clock.Monotonic())
 	progress.IsPinUnavailable, progress.Reason = f.machine.IsPinUnavailable(), f.machine.GetSyncingReason()
 	return progress
 }
 
 func (f *Fetcher) setProgress(phase string, current, last uint64) {
-	f.progress.update(phase, f.chain.Clock.Monotonic(), current, last)
+	f.progress.recordProgress(phase, f.chain.Clock.Monotonic(), current, last)
 }
 
 func newUnexpectedError(format string, arguments ...any) error {
 	return rule.Reject(rule.NewError("NET-SCORE-1", rule.CodeUnexpectedResponse, format, arguments...))
 }
 
-// Run applies SYNC-FETCH-1, SYNC-JUMP-1, SYNC-FETCH-2 and SYNC-FETCH-4 to one announcement.
-func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
+// RunTask applies SYNC-FETCH-1, SYNC-JUMP-1, SYNC-FETCH-2 and SYNC-FETCH-4 to one announcement.
+func (f *Fetcher) RunTask(ctx context.Context, task *Task) (result Result) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f.machine.setTaskCancel(task, cancel)
@@ -135,7 +135,7 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
 	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
-		if err := f.chain.Archive.Backfill(child, block); errors.Is(err, store.ErrUnusableBlockFile) {
+		if err := f.chain.Archive.BackfillBlock(child, block); errors.Is(err, store.ErrUnusableBlockFile) {
 			return err
 		} else if err != nil {
 			return rule.Reject(err)

@@ -101,7 +101,7 @@ func (m *Machine) RemovePeer(key types.EdKey) {
 
 // Tick implements SYNC-RETURN-1 and SYNC-ROUND-4. The node calls it at least once a slot.
 func (m *Machine) Tick() {
-	m.tick()
+	m.handleTick()
 	m.dropExpired()
 	m.logUnavailablePin()
 }

@@ -67,7 +67,7 @@ func newMonitor(shared *environment) *Monitor {
 func (m *Monitor) getClockOffsetMs() int64 { return m.Chain.Clock.NowMs() - m.getNow().Milliseconds() }
 
 // HasSyncedMarker reports whether the store has the synced marker, or the process acts as if it had.
-// Before genesis there is nothing to miss, but that is only the word of the node's clock (SYNC-MARKER-1).
+// Before genesis there is nothing to miss, but only the node's own clock says so (SYNC-MARKER-1).
 func (m *Monitor) HasSyncedMarker() bool {
 	if m.isMarkerAssumed.Load() && m.getClockOffsetMs()-m.startOffsetMs > m.config.Slots(maxTickGapSlots).Milliseconds() {
 		m.isMarkerAssumed.Store(false)
@@ -111,7 +111,7 @@ func (m *Monitor) refreshPeriod() period {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest := &evaluation{view: m.Chain.GetView(), nowMs: m.Chain.Clock.NowMs(), now: m.getNow()}
-	m.evaluate("")
+	m.evaluateReadiness("")
 	latest.period = m.period
 	m.cached.Store(latest)
 	return m.period
@@ -124,8 +124,8 @@ func (m *Monitor) isValid(cached *evaluation) bool {
 		nowMs >= cached.nowMs && nowMs-cached.nowMs <= lifetime.Milliseconds() && m.config.SlotAt(nowMs) == m.config.SlotAt(cached.nowMs)
 }
 
-// evaluate ends readiness if SYNC-READY-3 says so. interruption names an event of SYNC-RETURN-1, or is empty.
-func (m *Monitor) evaluate(interruption string) {
+// evaluateReadiness ends readiness if SYNC-READY-3 says so. interruption names an event of SYNC-RETURN-1, or is empty.
+func (m *Monitor) evaluateReadiness(interruption string) {
 	interruption = cmp.Or(interruption, m.detectClockGap(), m.takeMissedDeadline())
 	m.updateUpgradeState()
 	if m.state != Ready {
@@ -133,16 +133,16 @@ func (m *Monitor) evaluate(interruption string) {
 	}
 	view := m.buildView(nil)
 	view.IsInterrupted = interruption != ""
-	if reason := m.decide(view); !reason.IsReady() {
+	if reason := m.decideReadiness(view); !reason.IsReady() {
 		m.setState(Syncing, "SYNC-READY-3: "+cmp.Or(interruption, string(reason)))
 	}
 }
 
-func (m *Monitor) decide(view *readiness.View) readiness.Reason {
+func (m *Monitor) decideReadiness(view *readiness.View) readiness.Reason {
 	now := m.getNow()
 	view.BehindMs = m.behindThird.getDuration(now).Milliseconds()
 	decision := readiness.Decide(view)
-	m.behindThird.update(decision.IsBehind, now)
+	m.behindThird.recordCondition(decision.IsBehind, now)
 	return decision.Reason
 }
 
@@ -159,12 +159,12 @@ func (m *Monitor) detectClockGap() (interruption string) {
 	return "a pause or a clock step"
 }
 
-func (m *Monitor) tick() {
+func (m *Monitor) handleTick() {
 	m.lockForChange()
 	defer m.mutex.Unlock()
 	clockSlot := m.Chain.GetClockSlot() // A pause after this reading is left to the next evaluation.
 	gapCount := m.clockGapCount
-	m.evaluate("")
+	m.evaluateReadiness("")
 	if m.clockGapCount == gapCount {
 		m.lastTickSlot = clockSlot
 	}
@@ -189,7 +189,7 @@ func (m *Monitor) finishPass(outcome *passOutcome) (needsMarker bool) {
 	view.IsSettled, view.IsFetching = outcome.isSettled, outcome.isFetching
 	m.detectClockGap() // This follows the view's reading of the clock.
 	view.IsInterrupted = m.period != outcome.period
-	reason := m.decide(view)
+	reason := m.decideReadiness(view)
 	switch {
 	case !reason.IsReady():
 		if isEndedByPeers(reason) && !isEndedByPeers(m.reason) {
@@ -248,7 +248,7 @@ func (m *Monitor) endReadinessIfProofWaits() {
 	m.lockForChange()
 	defer m.mutex.Unlock()
 	if m.Chain.GetView().Waiting != nil {
-		m.evaluate("a probe has found a later record")
+		m.evaluateReadiness("a probe has found a later record")
 	}
 }
 

@@ -39,7 +39,7 @@ func needsHandoffs(c *chain.Chain) bool {
 	return record != nil && record.SetNumber > c.Sets.GetHandoffCount()
 }
 
-// isCertificateNew reports whether a peer's loose certificate can become the highest (NET-STATUS-3).
+// isCertificateNew reports whether a peer's unincluded certificate can become the highest (NET-STATUS-3).
 func isCertificateNew(c *chain.Chain, data *types.VoteData) bool {
 	view := c.GetView()
 	return !data.IsFinalize() && data.Position.IsAfter(view.Head.Header.JustifiedPosition) &&
@@ -53,8 +53,8 @@ func needsCertifiedBlock(c *chain.Chain, certificate *types.Certificate) bool {
 		c.IsMissing(certificate.Data.BlockRoot)
 }
 
-// addLooseCertificate returns an error only for a certificate that it can verify and that is invalid.
-func addLooseCertificate(c *chain.Chain, certificate *types.Certificate) error {
+// addUnincludedCertificate returns an error only for a certificate that it can verify and that is invalid.
+func addUnincludedCertificate(c *chain.Chain, certificate *types.Certificate) error {
 	committee := c.States.FindVotingCommittee(&certificate.Data)
 	if committee == nil || !isCertificateNew(c, &certificate.Data) {
 		return nil

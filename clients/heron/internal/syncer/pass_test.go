@@ -38,10 +38,10 @@ type exitFixture struct {
 func newExitFixture(t *testing.T) *exitFixture {
 	t.Helper()
 	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 4, GroupCount: 4, AccountCount: 1, Version: 1})
-	blocks := network.Extend(network.Genesis, 9, false)
+	blocks := network.ExtendChain(network.Genesis, 9, false)
 	network.Clock.Advance(network.Rules.Config.Slots(18))
 	opened := network.OpenChain(t, vfs.NewMem(), chain.Options{})
-	fixture.Import(t, opened, blocks[:6]...)
+	fixture.ImportBlocks(t, opened, blocks[:6]...)
 	opened.Store.MarkSynced()
 	return &exitFixture{t, newTestMachine(opened), network.Clock, blocks}
 }
@@ -81,7 +81,7 @@ func (f *exitFixture) runFetch(sendResponse responder) {
 	if task == nil {
 		f.t.Fatal("task=nil, expected a fetch from member 2")
 	}
-	result := NewFetcher(f.machine, mockNetwork{sendResponse: sendResponse}).Run(f.t.Context(), task)
+	result := NewFetcher(f.machine, mockNetwork{sendResponse: sendResponse}).RunTask(f.t.Context(), task)
 	f.machine.CompleteTask(task, result)
 }
 
@@ -117,7 +117,7 @@ func TestFetchOfKnownBlocksBecomesSlowAndResumesAfterThem(t *testing.T) {
 	f.runFetch(func(handleFrame func([]byte) error) error {
 		for _, block := range f.blocks[:4] {
 			f.clock.Advance(f.machine.getFrameTimeout() / 2)
-			fixture.Check(t, handleFrame(block.GetEncoding()))
+			fixture.CheckError(t, handleFrame(block.GetEncoding()))
 		}
 		if !f.machine.running[0].isSlow {
 			t.Fatal("isSlow=false after two frame timeouts of known blocks, expected true")

@@ -33,7 +33,7 @@ type announcement struct {
 	headRoot types.Root
 	// orphan is a block with an unknown parent that the peer gossiped, or nil.
 	orphan *types.BlockHeader
-	// certificate is the peer's loose certificate, if this node lacks its block.
+	// certificate is the peer's unincluded certificate, if this node lacks its block.
 	certificate *types.Certificate
 	// resumeRoot is the last block of a fetch from this peer that ended early, or zero (SYNC-FETCH-2).
 	resumeRoot types.Root
@@ -113,9 +113,9 @@ func (s *Scheduler) RecordOrphan(key types.EdKey, header types.BlockHeader) {
 	s.editPeerState(key, func(peer *peerState) { peer.orphan = &header })
 }
 
-// RecordCertificate handles a peer's loose certificate (NET-STATUS-3). An error calls for the peer's ban.
+// RecordCertificate handles a peer's unincluded certificate (NET-STATUS-3). An error calls for the peer's ban.
 func (s *Scheduler) RecordCertificate(key types.EdKey, certificate *types.Certificate) error {
-	err := addLooseCertificate(s.Chain, certificate)
+	err := addUnincludedCertificate(s.Chain, certificate)
 	if err == nil && needsCertifiedBlock(s.Chain, certificate) {
 		s.editPeerState(key, func(peer *peerState) { peer.certificate = certificate })
 	}

@@ -15,7 +15,7 @@ const (
 )
 
 func (s *Scheduler) hasFinalizedPin(status *wire.Status) bool {
-	return s.config.Epoch(status.FinalizedHorizon.GetSlot()) >= s.Chain.Pin.Epoch
+	return s.config.GetEpoch(status.FinalizedHorizon.GetSlot()) >= s.Chain.Pin.Epoch
 }
 
 func (s *Scheduler) mayHavePrunedPin(status *wire.Status) bool {

@@ -34,7 +34,7 @@ type progressMeter struct {
 	first, current, last uint64
 }
 
-func (p *progressMeter) update(phase string, now time.Duration, current, last uint64) {
+func (p *progressMeter) recordProgress(phase string, now time.Duration, current, last uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if phase != p.phase || current < p.first || p.current >= p.last {
@@ -43,7 +43,7 @@ func (p *progressMeter) update(phase string, now time.Duration, current, last ui
 	p.current, p.last = current, max(current, last)
 }
 
-func (p *progressMeter) get(now time.Duration) Progress {
+func (p *progressMeter) getProgress(now time.Duration) Progress {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	progress := Progress{Phase: p.phase}

@@ -47,7 +47,7 @@ func appendCompletedEpochs(epochs []uint64, config *types.Config, firstSlot, end
 	if firstSlot >= endSlot || config.EpochStart(endSlot-1) < firstSlot {
 		return epochs
 	}
-	return slices.Compact(append(epochs, config.Epoch(endSlot-1), config.Epoch(firstSlot+config.SlotsPerEpoch-1)))
+	return slices.Compact(append(epochs, config.GetEpoch(endSlot-1), config.GetEpoch(firstSlot+config.SlotsPerEpoch-1)))
 }
 
 // fetchEpochRecords makes backfilled epochs with finality count, so that the retention limit ends the backfill (SYNC-BACKFILL-1).
@@ -128,7 +128,7 @@ func (f *Fetcher) fetchRecordAt(ctx context.Context, peer Peer, position types.P
 		return false
 	}
 	if err == nil {
-		_ = source.reject(f.chain.BackfillRecord(position, record)) // reject has logged any fault of the peer.
+		_ = source.rejectData(f.chain.BackfillRecord(position, record)) // reject has logged any fault of the peer.
 	}
 	return true
 }

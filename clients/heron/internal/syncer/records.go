@@ -21,8 +21,8 @@ func (s *server) fetchHandoffs(setNumber uint64) (*chain.SetExtension, error) {
 		if len(handoffs.Records) == 0 {
 			return nil, wire.ErrUnavailable
 		}
-		if err := extension.Add(count, handoffs); err != nil {
-			return nil, s.reject(err)
+		if err := extension.AddHandoffs(count, handoffs); err != nil {
+			return nil, s.rejectData(err)
 		}
 	}
 	return extension, nil
@@ -38,7 +38,7 @@ func (s *server) fetchMissingHandoffs() error {
 	if err != nil {
 		return err
 	}
-	return s.reject(extension.Commit())
+	return s.rejectData(extension.Commit())
 }
 
 // verifyRecord verifies a record with the handoffs that it needs, and only then stores those.
@@ -46,7 +46,7 @@ func (s *server) fetchMissingHandoffs() error {
 func (s *server) verifyRecord(record *types.FinalizedRecord, headers []types.BlockHeader) error {
 	extension, err := s.fetchHandoffs(record.SetNumber)
 	if err == nil {
-		err = s.reject(cmp.Or(extension.VerifyRecord(record), s.chain.CheckRecordSlot(record)))
+		err = s.rejectData(cmp.Or(extension.VerifyRecord(record), s.chain.CheckRecordSlot(record)))
 	}
 	if err != nil {
 		return err
@@ -54,13 +54,13 @@ func (s *server) verifyRecord(record *types.FinalizedRecord, headers []types.Blo
 	if s.chain.IsPinUnfinalized(s.chain.GetView()) {
 		pinned, err := s.fetchPinnedHeader(append(slices.Clip(headers), record.SourceHeader))
 		if err == nil {
-			err = s.reject(extension.CheckAgainstPin(record, pinned))
+			err = s.rejectData(extension.CheckAgainstPin(record, pinned))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return s.reject(extension.Commit())
+	return s.rejectData(extension.Commit())
 }
 
 func (s *server) fetchVerifiedRecord() (*types.FinalizedRecord, error) {
@@ -76,7 +76,7 @@ func (s *server) fetchRecord() error {
 	if err != nil {
 		return err
 	}
-	return s.reject(s.chain.AddRecord(record))
+	return s.rejectData(s.chain.AddRecord(record))
 }
 
 // fetchNewlyAnnouncedRecord applies SYNC-FETCH-1 during a fetch of blocks, once for each task. After a

@@ -53,5 +53,5 @@ func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt i
 	if errors.Is(err, store.ErrUnusableBlockFile) {
 		return err
 	}
-	return source.reject(err)
+	return source.rejectData(err)
 }

@@ -34,8 +34,8 @@ func (s *server) setWaiting(isWaiting bool) {
 	}
 }
 
-// request sends one request of at most maxFrames frames, and applies SYNC-ROUND-3 to its outcome.
-func (s *server) request(kind byte, payload any, maxFrames int, handle func([]byte) error) error {
+// sendRequest sends one request of at most maxFrames frames, and applies SYNC-ROUND-3 to its outcome.
+func (s *server) sendRequest(kind byte, payload any, maxFrames int, handle func([]byte) error) error {
 	frame, frameCount := wire.Frame{Kind: kind}, 0
 	if payload != nil {
 		frame = wire.NewFrame(kind, payload)
@@ -51,11 +51,11 @@ func (s *server) request(kind byte, payload any, maxFrames int, handle func([]by
 		}
 		return handle(data)
 	})
-	s.penalize(err)
+	s.penalizePeer(err)
 	return err
 }
 
-func (s *server) penalize(err error) {
+func (s *server) penalizePeer(err error) {
 	if s.isProbed {
 		return
 	}
@@ -68,18 +68,18 @@ func (s *server) penalize(err error) {
 	}
 }
 
-// reject penalizes the server for data that fails a check, unless a correct one could have sent it (NET-SCORE-1). nil stays nil.
-func (s *server) reject(err error) error {
+// rejectData penalizes the server for data that fails a check, unless a correct one could have sent it (NET-SCORE-1). nil stays nil.
+func (s *server) rejectData(err error) error {
 	if code := rule.GetCode(err); err != nil && code != rule.CodeUnknownSet && code != rule.CodeRetiredSet && code != rule.CodeFutureSlot {
 		err = rule.Reject(err)
 	}
-	s.penalize(err)
+	s.penalizePeer(err)
 	return err
 }
 
 // requestOne sends a request whose response is one value.
 func requestOne[T any](s *server, kind byte, payload any) (value *T, err error) {
-	err = s.request(kind, payload, 1, func(data []byte) error {
+	err = s.sendRequest(kind, payload, 1, func(data []byte) error {
 		return wire.DecodeOrReject(data, func(decoded *T) error {
 			value = decoded
 			return nil
@@ -92,7 +92,7 @@ func requestOne[T any](s *server, kind byte, payload any) (value *T, err error) 
 }
 
 func (s *server) requestBlocks(kind byte, payload any, maxCount int, handle func(*types.Block) error) error {
-	return s.request(kind, payload, maxCount, func(data []byte) error {
+	return s.sendRequest(kind, payload, maxCount, func(data []byte) error {
 		block, err := types.DecodeBlock(data)
 		if err != nil {
 			return rule.Reject(err)

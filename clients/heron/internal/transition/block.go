@@ -70,10 +70,10 @@ func (r *Rules) CheckHeader(schedule *state.Schedule, block *types.Block, option
 	return nil
 }
 
-// Apply runs the transition on a copy of parent and returns the committed post-state. With an
+// ApplyBlock runs the transition on a copy of parent and returns the committed post-state. With an
 // error, the state is nil unless the block is correctly signed; then it is the state at the
 // point of failure (FC-DIVERGE-2).
-func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.Block, options Options) (*state.State, error) {
+func (r *Rules) ApplyBlock(parentRoot types.Root, parent *state.State, block *types.Block, options Options) (*state.State, error) {
 	if block.Header.ParentRoot != parentRoot {
 		return nil, rule.NewError("STF-HEADER-1", rule.CodeWrongParent, "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
 	}

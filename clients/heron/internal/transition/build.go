@@ -22,9 +22,9 @@ type Proposal struct {
 	PartRoots []ssz.Hash
 }
 
-// Build returns an unsigned block at a position that can follow the parent's, and its post-state. It leaves out each candidate
+// BuildBlock returns an unsigned block at a position that can follow the parent's, and its post-state. It leaves out each candidate
 // that is invalid (FC-BUILD-2, FC-BUILD-3). Only a slot's first block takes evidence and operations.
-func (r *Rules) Build(parentRoot types.Root, parent *state.State, position types.Position, proposal *Proposal) (*types.Block, *state.State) {
+func (r *Rules) BuildBlock(parentRoot types.Root, parent *state.State, position types.Position, proposal *Proposal) (*types.Block, *state.State) {
 	e := r.startExecution(parentRoot, parent, position)
 	e.state.Proposer = parent.GetSchedule().GetSegmentProposer(r.GenesisRoot, position)
 	block := types.SignedBlock{Header: types.BlockHeader{Position: position, Proposer: e.state.Proposer, ParentRoot: parentRoot}}

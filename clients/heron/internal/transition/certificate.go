@@ -63,7 +63,7 @@ func (e *execution) applyCertificates(body *types.BlockBody) {
 	}
 	core.Justified = types.Justified{Position: certificate.Data.Position, Root: e.findCheckpointRoot(&certificate.Data)}
 	e.countSigners(body.GetSigners())
-	boundary := types.NewPlainPosition(e.rules.Config.Boundary(certificate.Data.Source.Position.GetSlot()))
+	boundary := types.NewPlainPosition(e.rules.Config.GetBoundary(certificate.Data.Source.Position.GetSlot()))
 	if len(core.Sets.Pending) > 0 && e.state.Committee.IsProof(&certificate.Commit) && boundary.IsAtOrAfter(core.PendingPosition) {
 		e.promotePendingSet()
 	}
@@ -147,7 +147,7 @@ func (e *execution) checkCertificateSets(data *types.VoteData) error {
 // findCheckpointRoot returns the block that a certificate justifies (STF-CERT-7). After a long gap,
 // only the parent's state still has its root.
 func (e *execution) findCheckpointRoot(data *types.VoteData) types.Root {
-	roots, boundary := &e.state.Core.RecentRoots, e.rules.Config.Boundary(data.Position.GetSlot())
+	roots, boundary := &e.state.Core.RecentRoots, e.rules.Config.GetBoundary(data.Position.GetSlot())
 	if e.isParentCertificate(data) {
 		roots = &e.parent.Core.RecentRoots
 	}

@@ -73,7 +73,7 @@ func (e *execution) scheduleUpgrade(_ uint64, payload *types.ScheduleUpgrade) er
 	if types.Version(payload.Version) != e.version+1 {
 		return rule.NewError("GOV-UPGRADE-1", rule.CodeWrongVersion, "version=%d, expected %d", payload.Version, e.version+1)
 	}
-	if first, last := config.Epoch(e.slot)+2, config.Epoch(types.MaxSlot-1); payload.Epoch < first || payload.Epoch > last {
+	if first, last := config.GetEpoch(e.slot)+2, config.GetEpoch(types.MaxSlot-1); payload.Epoch < first || payload.Epoch > last {
 		return rule.NewError("GOV-UPGRADE-2", rule.CodeWrongUpgradeEpoch, "epoch=%d, expected %d..%d", payload.Epoch, first, last)
 	}
 	e.state.Extend(config)

@@ -80,8 +80,8 @@ func IsOlder(slot uint64, clockSlot, ageSlots int64) bool {
 	return clockSlot > ageSlots && slot < uint64(clockSlot-ageSlots)
 }
 
-// Epoch returns the number of the epoch that contains slot (CLOCK-3).
-func (c *Config) Epoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
+// GetEpoch returns the number of the epoch that contains slot (CLOCK-3).
+func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
 // EpochStart returns the first slot of slot's epoch.
 func (c *Config) EpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
@@ -91,8 +91,8 @@ func (c *Config) GetEpochBoundary(position Position) Position {
 	return NewPlainPosition(c.EpochStart(position.GetSlot()))
 }
 
-// Boundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
-func (c *Config) Boundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
+// GetBoundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
+func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
 // Slots returns the duration of slotCount slots.
 func (c *Config) Slots(slotCount int) time.Duration {

@@ -64,5 +64,5 @@ func (c *Config) GetHorizon(data *VoteData) Position {
 	if data.IsFinalize() {
 		return data.Source.Position
 	}
-	return NewPlainPosition(c.Boundary(data.Source.Position.GetSlot()))
+	return NewPlainPosition(c.GetBoundary(data.Source.Position.GetSlot()))
 }

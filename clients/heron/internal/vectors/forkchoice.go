@@ -44,7 +44,7 @@ func withNode(encodedGenesis []byte, use func(*node) error) error {
 		return err
 	}
 	defer database.Close()
-	chain.Initialize(database, &h.rules.Config, h.state, h.block)
+	chain.InitializeStore(database, &h.rules.Config, h.state, h.block)
 	n := &node{clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)}}
 	n.chain, err = chain.Open(chain.Options{Rules: h.rules, Store: database, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}, h.state)
 	if err != nil {
@@ -84,7 +84,7 @@ func (n *node) runStep(s *step) string {
 	case s.Block != nil:
 		block, err := types.DecodeBlock(*s.Block)
 		if err == nil {
-			err = n.chain.Import(block)
+			err = n.chain.ImportBlock(block)
 		}
 		return formatResult(err)
 	case s.Record != nil:
@@ -96,21 +96,21 @@ func (n *node) runStep(s *step) string {
 	case s.Certificate != nil:
 		return formatResult(ssz.DecodeThen(*s.Certificate, n.addCertificate))
 	case s.Propose != nil:
-		return n.propose(uint64(*s.Propose))
+		return n.proposeBlock(uint64(*s.Propose))
 	}
-	message, err := n.validator.Validate(s.Topic, s.Data)
+	message, err := n.validator.ValidateMessage(s.Topic, s.Data)
 	switch {
 	case errors.Is(err, rule.ErrReject):
 		return "reject:" + formatResult(err)
 	case err != nil:
 		return "ignore:" + formatResult(err)
 	case s.Topic == gossip.TopicBlock:
-		_ = n.chain.Import(message.Block) // The step's result is the validation's.
+		_ = n.chain.ImportBlock(message.Block) // The step's result is the validation's.
 	}
 	return "accept"
 }
 
-func (n *node) propose(slot uint64) string {
+func (n *node) proposeBlock(slot uint64) string {
 	parent, parentState := n.chain.Proposals.ChooseParent(slot)
 	if parent == nil {
 		return "none"

@@ -69,7 +69,7 @@ func runGrid(in *input) (object, error) {
 
 func (n *gridNode) runStep(s *step) object {
 	result := n.applyStep(s)
-	n.pool.Update()
+	n.pool.RunDuties()
 	n.pool.RunTimers()
 	actions, certificates, sums := n.pool.TakeActions(), []string{}, []string{}
 	for _, ban := range actions.Bans {

@@ -39,8 +39,8 @@ func runClock(in *input) (object, error) {
 	}
 	slot, nowMs := uint64(in.Slot), int64(in.NowMs)
 	return object{
-		"clock_slot": formatNumber(config.SlotAt(nowMs)), "is_future": config.IsFuture(slot, nowMs), "epoch": formatNumber(config.Epoch(slot)),
-		"boundary": formatNumber(config.Boundary(slot)), "slot_start_ms": formatNumber(config.SlotStartMs(int64(slot))),
+		"clock_slot": formatNumber(config.SlotAt(nowMs)), "is_future": config.IsFuture(slot, nowMs), "epoch": formatNumber(config.GetEpoch(slot)),
+		"boundary": formatNumber(config.GetBoundary(slot)), "slot_start_ms": formatNumber(config.SlotStartMs(int64(slot))),
 	}, nil
 }
 
@@ -100,7 +100,7 @@ func (h *history) applyBlock(encoding []byte) error {
 	if err != nil {
 		return err
 	}
-	postState, err := h.rules.Apply(h.block.Root, h.state, block, transition.Options{})
+	postState, err := h.rules.ApplyBlock(h.block.Root, h.state, block, transition.Options{})
 	if err == nil {
 		h.block, h.state = block, postState
 	}
@@ -195,7 +195,7 @@ func runRecord(in *input) error {
 	}
 	return withNode(in.Genesis, func(n *node) error {
 		extension := n.chain.Sets.StartExtension()
-		if err := extension.Add(0, handoffs); err != nil {
+		if err := extension.AddHandoffs(0, handoffs); err != nil {
 			return err
 		}
 		return extension.VerifyRecord(record)

@@ -42,7 +42,7 @@ func newIndex() (empty index) {
 	return empty
 }
 
-func (x *index) freeze() { x.ownedPages = 0 }
+func (x *index) freezePages() { x.ownedPages = 0 }
 
 func (x *index) getCell(cellIndex int) uint32 {
 	return x.pages[cellIndex/pageLength][cellIndex%pageLength]
@@ -59,8 +59,8 @@ func (x *index) setCell(cellIndex int, cell uint32) {
 
 func getNext(cellIndex int) int { return (cellIndex + 1) & (cellCount - 1) }
 
-// contains reports whether isMatch is true for one of the ring indices that were inserted with hash.
-func (x *index) contains(hash uint32, isMatch func(ringIndex int) bool) bool {
+// hasMatch reports whether isMatch is true for one of the ring indices that were inserted with hash.
+func (x *index) hasMatch(hash uint32, isMatch func(ringIndex int) bool) bool {
 	for cellIndex := getHome(hash); x.getCell(cellIndex) != 0; cellIndex = getNext(cellIndex) {
 		if cell := x.getCell(cellIndex); cell&^ringIndexMask == hash && isMatch(int(cell&ringIndexMask)-1) {
 			return true
@@ -78,12 +78,12 @@ func (x *index) findCell(hash, value uint32) int {
 	return cellIndex
 }
 
-func (x *index) insert(hash uint32, ringIndex int) {
+func (x *index) insertCell(hash uint32, ringIndex int) {
 	x.setCell(x.findCell(hash, 0), hash|uint32(ringIndex+1))
 }
 
-// remove reverses insert. It moves later cells back instead of leaving a tombstone, of which a ring would make one for each transfer.
-func (x *index) remove(hash uint32, ringIndex int) {
+// removeCell reverses insert. It moves later cells back instead of leaving a tombstone, of which a ring would make one for each transfer.
+func (x *index) removeCell(hash uint32, ringIndex int) {
 	hole := x.findCell(hash, hash|uint32(ringIndex+1))
 	for cellIndex := getNext(hole); x.getCell(cellIndex) != 0; cellIndex = getNext(cellIndex) {
 		cell := x.getCell(cellIndex)

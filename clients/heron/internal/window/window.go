@@ -76,7 +76,7 @@ func (w *Window) Get(ringIndex int) *types.WindowEntry {
 
 // Has reports whether an entry has reference, which is not zero.
 func (w *Window) Has(reference types.Reference) bool {
-	return w.index.contains(hashReference(reference), func(ringIndex int) bool { return w.Get(ringIndex).GetReference() == reference })
+	return w.index.hasMatch(hashReference(reference), func(ringIndex int) bool { return w.Get(ringIndex).GetReference() == reference })
 }
 
 // Set replaces an entry of a version that is not committed.
@@ -93,11 +93,11 @@ func (w *Window) Set(ringIndex int, entry types.WindowEntry) {
 	dirtyLeaves[leafDigit] |= 1 << (ringIndex % leafLength / fanout)
 	target := &leaves[leafDigit].entries[ringIndex%leafLength]
 	if reference := target.GetReference(); reference != (types.Reference{}) {
-		w.index.remove(hashReference(reference), ringIndex)
+		w.index.removeCell(hashReference(reference), ringIndex)
 	}
 	*target = entry
 	if reference := entry.GetReference(); reference != (types.Reference{}) {
-		w.index.insert(hashReference(reference), ringIndex)
+		w.index.insertCell(hashReference(reference), ringIndex)
 	}
 }
 
@@ -108,20 +108,20 @@ func (w *Window) Commit() {
 		if w.dirtyGroups[branchDigit] == [fanout]uint8{} {
 			continue
 		}
-		branches.add(&b.roots, &w.roots[branchDigit])
+		branches.addNode(&b.roots, &w.roots[branchDigit])
 		for leafDigit, l := range b.leaves {
 			if mask := w.dirtyGroups[branchDigit][leafDigit]; mask != 0 {
-				leaves.add(&l.roots, &b.roots[leafDigit])
+				leaves.addNode(&l.roots, &b.roots[leafDigit])
 				groups.addGroups(l, mask)
 			}
 		}
 	}
-	top.add(&w.roots, &w.root)
+	top.addNode(&w.roots, &w.root)
 	for _, level := range []*levelHasher{&groups, &leaves, &branches, &top} {
-		level.run()
+		level.hashNodes()
 	}
 	w.dirtyGroups = [fanout][fanout]uint8{}
-	w.index.freeze()
+	w.index.freezePages()
 }
 
 // Root returns the chunk root of a committed window (CHECKPOINT-CHUNK-1).
@@ -144,7 +144,7 @@ type levelHasher struct {
 	outputs []*ssz.Hash
 }
 
-func (h *levelHasher) add(input *[fanout]ssz.Hash, output *ssz.Hash) {
+func (h *levelHasher) addNode(input *[fanout]ssz.Hash, output *ssz.Hash) {
 	h.inputs, h.outputs = append(h.inputs, input), append(h.outputs, output)
 }
 
@@ -159,7 +159,7 @@ func (h *levelHasher) addGroups(l *leaf, mask uint8) {
 	}
 }
 
-func (h *levelHasher) run() {
+func (h *levelHasher) hashNodes() {
 	for _, input := range h.inputs {
 		h.nodes = append(h.nodes, input[:]...)
 	}

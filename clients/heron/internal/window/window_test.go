@@ -18,7 +18,7 @@ type version struct {
 	count  int
 }
 
-func (v *version) check(t *testing.T, candidates []types.Reference) {
+func (v *version) checkContents(t *testing.T, candidates []types.Reference) {
 	t.Helper()
 	leaves, isPresent := make([]ssz.Hash, len(v.ring)), map[types.Reference]bool{}
 	for index := range v.ring {
@@ -59,7 +59,7 @@ func TestVersionsOfABlockTreeMatchPlainRings(t *testing.T) {
 		t.Fatalf("the last version has had %d entries, expected two turns of the ring", last.count)
 	}
 	for _, v := range versions {
-		v.check(t, references)
-		(&version{versions[len(versions)/2].window.Derive(v.ring), v.ring, v.count}).check(t, references)
+		v.checkContents(t, references)
+		(&version{versions[len(versions)/2].window.Derive(v.ring), v.ring, v.count}).checkContents(t, references)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	PeerListFrameLimit = 128 << 10
 	BatchFrameLimit    = 524_352
 	ProposalFrameLimit = 3 << 20
-	// maxPreallocatedBytes of a payload are allocated on the word of its length.
+	// maxPreallocatedBytes of a payload are allocated from its unverified length.
 	maxPreallocatedBytes = 2 << 20
 	// MaxTextBytes limits the text of a Goodbye or an error response.
 	MaxTextBytes = 256

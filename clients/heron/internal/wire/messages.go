@@ -21,7 +21,7 @@ const (
 	KindPartRequest
 	// KindPart is the only frame kind of a parts stream.
 	KindPart
-	KindLooseCertificate
+	KindUnincludedCertificate
 	// KindSynced has no payload (NET-STATUS-4).
 	KindSynced
 	KindBacking
