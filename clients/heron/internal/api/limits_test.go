@@ -90,7 +90,8 @@ func TestFullConnectionTableClosesIdleThenActiveConnectionsButNoStream(t *testin
 		isStream := table.startStream(connections[port].RemoteAddr().String())
 		for _, c := range connections {
 			if c.isClosed != slices.Contains(expectedClosed, c.port) || isStream != (port == 0) {
-				t.Fatalf("connection %d has is_stream=%t and connection %d is_closed=%t, expected closed=%v", port, isStream, c.port, c.isClosed, expectedClosed)
+				t.Fatalf("connection %d has is_stream=%t and connection %d is_closed=%t, expected closed=%v", port, isStream, c.port, c.isClosed,
+					expectedClosed)
 			}
 		}
 	}

@@ -121,7 +121,8 @@ func (s *Server) getPeerCount(r *request) error {
 
 func (s *Server) getGenesis(r *request) error {
 	return r.writeData(object{
-		"genesis_time": formatNumber(s.Core.Config.GenesisTime), "genesis_validators_root": s.Core.Chain.Rules.GenesisRoot, "genesis_fork_version": "0x00000001",
+		"genesis_time": formatNumber(s.Core.Config.GenesisTime), "genesis_validators_root": s.Core.Chain.Rules.GenesisRoot,
+		"genesis_fork_version": "0x00000001",
 	})
 }
 
@@ -152,7 +153,8 @@ func (s *Server) getParticipation(r *request) error {
 	}
 	participation, absentGroups := s.Core.Votes.GetParticipation(), []object{}
 	for _, entry := range participation.AbsentGroups {
-		absentGroups = append(absentGroups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
+		absentGroups = append(absentGroups,
+			object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
 	}
 	return r.writeData(object{
 		"total_stake": formatNumber(participation.TotalStake), "absent_stake": formatNumber(participation.AbsentStake), "absent_groups": absentGroups,

@@ -60,7 +60,8 @@ func FuzzParsers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		acceptsSSZ(text)
 		_, _ = parseID(text)
-		if transfers, itemErrors, err := parseTransfers(mediaJSON, []byte(text)); err == nil && (!json.Valid([]byte(text)) || len(transfers) != len(itemErrors)) {
+		if transfers, itemErrors, err := parseTransfers(mediaJSON, []byte(text)); err == nil &&
+			(!json.Valid([]byte(text)) || len(transfers) != len(itemErrors)) {
 			t.Fatalf("text=%q was accepted with %d items and %d verdicts", text, len(transfers), len(itemErrors))
 		}
 		if parsed, _, err := parseCursor(text); err == nil {

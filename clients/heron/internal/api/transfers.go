@@ -177,7 +177,8 @@ func (s *Server) postTransfers(r *request) error {
 		if err := s.checkReady(); err != nil {
 			return err
 		}
-		transfers, itemErrors, err := parseWithinBudget(s, r, len(body), func() ([]types.SignedTransfer, []error, error) { return parseTransfers(mediaType, body) })
+		transfers, itemErrors, err := parseWithinBudget(s, r, len(body),
+			func() ([]types.SignedTransfer, []error, error) { return parseTransfers(mediaType, body) })
 		if err == nil {
 			err = s.limitRate(r, len(transfers))
 		}

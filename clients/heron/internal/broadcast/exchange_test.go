@@ -135,7 +135,8 @@ func TestEveryNodeReceivesEachPartOnce(t *testing.T) {
 				sentCount++
 				assembled := nodes[key[0]].deliverPart(t, getKey(step), part)
 				if assembled != nil && bytes.Equal(assembled.GetEncoding(), block.GetEncoding()) &&
-					bytes.Equal(ssz.Marshal(&assembled.SignedBlock), block.GetEncoding()) && slices.Equal(assembled.GetTransferHashes(), block.GetTransferHashes()) {
+					bytes.Equal(ssz.Marshal(&assembled.SignedBlock), block.GetEncoding()) &&
+					slices.Equal(assembled.GetTransferHashes(), block.GetTransferHashes()) {
 					completeCount++
 				}
 			}
@@ -273,7 +274,8 @@ func TestKnownBlockIsNotRequested(t *testing.T) {
 func TestCompleteAssemblyRequiresTheSameBlock(t *testing.T) {
 	e, block := startDownload(t, 2)
 	otherBody := types.NewBlock(&types.SignedBlock{Header: block.Header, Body: makeBlock(1, 1, 2).Body}, nil)
-	if e.CompleteAssembly(otherBody) || e.CompleteAssembly(block.WithSignature(types.BLSSignature{1})) || !e.CompleteAssembly(block) || e.CompleteAssembly(block) {
+	if e.CompleteAssembly(otherBody) || e.CompleteAssembly(block.WithSignature(types.BLSSignature{1})) || !e.CompleteAssembly(block) ||
+		e.CompleteAssembly(block) {
 		t.Fatal("expected only the block with the manifest's body and signature to complete the assembly, once")
 	}
 }

@@ -106,7 +106,7 @@ func InitializeStore(database *store.Store, config *types.Config, genesisState *
 }
 
 // Open loads the chain from an initialized store. genesisState, if not nil, saves reading the
-// snapshot that Initialize has just written.
+// snapshot that InitializeStore has just written.
 func Open(options Options, genesisState *state.State) (*Chain, error) {
 	options.Store.SetRetainedSlots(min(options.RetainEpochs, types.MaxSlot) * options.Rules.Config.SlotsPerEpoch)
 	c := &Chain{Reader: &Reader{Options: options}}

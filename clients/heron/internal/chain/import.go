@@ -53,7 +53,7 @@ func (c *Chain) ImportBlock(block *types.Block) error {
 	return c.ImportPrepared(PreparedBlock{Block: block})
 }
 
-// ImportPrepared is Import for a result of PrepareBatch.
+// ImportPrepared is ImportBlock for a result of PrepareBatch.
 func (c *Chain) ImportPrepared(prepared PreparedBlock) error {
 	block := prepared.Block
 	removeFromQueue := c.Queue.Add(block)
@@ -116,7 +116,8 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	}
 	for _, other := range c.Store.ListEntriesAt(block.Header.Position) {
 		if other.Header.Proposer == block.Header.Proposer && other.Root != block.Root {
-			imported.Evidence = &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature}, Second: block.GetSignedHeader()}
+			imported.Evidence = &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature},
+				Second: block.GetSignedHeader()}
 		}
 	}
 	c.States.addImported(block, parentState, postState)

@@ -27,7 +27,8 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
 			own := network.ExtendChain(network.Genesis, 6, true)
 			fork := network.ProposeBlock(own[1], testCase.firstSlot, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
-			archive := newTestNode(t, network, chain.Options{}, append([]*fixture.Node{own[0], own[1], fork}, network.ExtendChain(fork, testCase.blockCount, true)...))
+			archive := newTestNode(t, network, chain.Options{},
+				append([]*fixture.Node{own[0], own[1], fork}, network.ExtendChain(fork, testCase.blockCount, true)...))
 			n := newTestNode(t, network, chain.Options{}, own, archive)
 			if testCase.isPruned {
 				n.peers[0] = newTestNode(t, network, chain.Options{}, nil, archive)

@@ -79,7 +79,8 @@ func BenchmarkCatchUp(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				n := &testNode{network: network, peers: []*testNode{server}}
-				n.Core = New(Options{Chain: network.OpenChainIn(b, vfs.Default, b.TempDir(), chain.Options{StartJob: func(job func()) { go job() }}), Environment: n})
+				n.Core = New(Options{Chain: network.OpenChainIn(b, vfs.Default, b.TempDir(), chain.Options{StartJob: func(job func()) { go job() }}),
+					Environment: n})
 				fixture.ImportBlocks(b, n.Chain, known...)
 				b.StartTimer()
 				n.runSlots(1)

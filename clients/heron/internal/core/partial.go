@@ -25,7 +25,8 @@ type partialBlock struct {
 // newPartialBlock takes the parts that a proposal has itself or that were previewed. Its manifest
 // is well formed and has its header's body root.
 func (c *Core) newPartialBlock(proposal *wire.Proposal, builder types.EdKey) *partialBlock {
-	p := &partialBlock{block: proposal.Manifest.AllocateBlock(), builder: builder, clock: c.Chain.Clock, present: ssz.NewBitlist(len(proposal.Manifest.PartRoots))}
+	p := &partialBlock{block: proposal.Manifest.AllocateBlock(), builder: builder, clock: c.Chain.Clock,
+		present: ssz.NewBitlist(len(proposal.Manifest.PartRoots))}
 	for _, index := range c.Parts.CopyKnownParts(p.block) {
 		p.present.Set(index)
 	}

@@ -100,7 +100,8 @@ func (c *Core) NeedsSyncedFrame(status *wire.Status) bool {
 // FindStatusCertificate returns the certificate that follows each status, or nil. Signers may be
 // locked on it, and the next block has not included it (NET-STATUS-3).
 func (c *Core) FindStatusCertificate() *types.Certificate {
-	if unincluded := c.Chain.GetView().GetUnincludedCertificate(); unincluded != nil && types.IsOlder(unincluded.Data.Position.GetSlot(), c.Chain.GetClockSlot(), 1) {
+	if unincluded := c.Chain.GetView().GetUnincludedCertificate(); unincluded != nil &&
+		types.IsOlder(unincluded.Data.Position.GetSlot(), c.Chain.GetClockSlot(), 1) {
 		return unincluded.Certificate
 	}
 	return nil

@@ -78,7 +78,8 @@ func TestBuilderAddsAnAttendanceCertificateForASlowGroup(t *testing.T) {
 	for groupID := range uint64(fixture.GroupCount) {
 		signer := attachSigner(t, n, groupID%fixture.MemberCount, groupID)
 		for _, segment := range segments[:min(groupID+1, 2)] {
-			signer.submitFrame(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *network.MakeVote(segment.State.GetVoteData(segment.Root), groupID), IsCarrier: true})
+			signer.submitFrame(wire.KindSubmitVote,
+				&wire.SubmittedVote{Vote: *network.MakeVote(segment.State.GetVoteData(segment.Root), groupID), IsCarrier: true})
 		}
 	}
 	n.Votes.ApplyResults()

@@ -40,7 +40,7 @@ type Signer struct {
 	report atomic.Pointer[signerReport]
 	// clocks is nil until the signer sends a SignerClock.
 	clocks atomic.Pointer[clockReport]
-	// The reported fields belong to SignerHub.Update.
+	// The reported fields belong to SignerHub.UpdateSigners.
 	reported             reportedStatus
 	reportedCertificate  *chain.HighestCertificate
 	reportedSegments     sentSegmentStatus

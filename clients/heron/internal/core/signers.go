@@ -32,7 +32,7 @@ const (
 type SignerHub struct {
 	core            *Core
 	connectionCount atomic.Uint64
-	// readyAt is the monotonic time since which Update has found the node ready, if wasReady. Both belong to Update.
+	// readyAt is the monotonic time since which the node has been ready, if wasReady. Both belong to UpdateSigners.
 	readyAt  time.Duration
 	wasReady bool
 
@@ -96,7 +96,7 @@ func (c *Core) buildOffer(header *types.BlockHeader, postState *state.State) *of
 	return &offer{wire.NewFrame(wire.KindOffer, message), postState.Committee}
 }
 
-// queueOffer keeps the offer for an imported block until the next Update.
+// queueOffer keeps the offer for an imported block until the next UpdateSigners.
 func (h *SignerHub) queueOffer(imported *chain.Import) {
 	if queued := h.core.buildOffer(&imported.Block.Header, imported.PostState); queued != nil {
 		h.mutex.Lock()
@@ -113,7 +113,7 @@ type reportedStatus struct {
 	head      types.Root
 }
 
-// signerUpdate is one call of Update. Its functions do their work at most once for all signers.
+// signerUpdate is one call of UpdateSigners. Its functions do their work at most once for all signers.
 type signerUpdate struct {
 	core   *Core
 	status reportedStatus

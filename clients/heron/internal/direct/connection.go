@@ -30,7 +30,7 @@ type connection struct {
 	// sentPeriod is the collector period in a dialler's first LinkState, and otherwise 0.
 	sentPeriod uint64
 
-	// The handshake sets key and hello, and authenticate sets member and credential.
+	// The handshake sets key and hello, and checkCredential sets member and credential.
 	key        types.EdKey
 	hello      *wire.Hello
 	member     uint64
@@ -152,7 +152,8 @@ var frameLimits = func() map[byte]int {
 		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindPush: wire.PushFrameLimit,
 	}
 	for _, kinds := range [][2]byte{
-		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindGroupClocks}, {wire.KindAttach, wire.KindReachability},
+		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindGroupClocks},
+		{wire.KindAttach, wire.KindReachability},
 	} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)

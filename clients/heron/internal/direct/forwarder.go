@@ -22,7 +22,7 @@ const maxRouteRequestsPerSlot = 2
 type Forwarder struct {
 	server *Server
 
-	// The fields up to mutex belong to the goroutine that calls forward.
+	// The fields up to mutex belong to the goroutine that calls executePlan.
 	plan          core.ForwardPlan
 	routeRequests bounded.SlotCounter
 	nextRequestAt time.Time

@@ -23,7 +23,7 @@ const (
 )
 
 // newTLSConfig implements DIRECT-1 for both sides. Certificates only carry keys, which
-// connection.handshake reads and checks; no certificate chain applies.
+// connection.runHandshake reads and checks; no certificate chain applies.
 func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)

@@ -29,7 +29,8 @@ func (p *Pool) addCertificate(r *round, l *link, votes *wire.PointCertificate) e
 		return err
 	}
 	if signers := votes.Commit.Bits.Union(votes.Plain.Bits); !r.committee.IsQuorum(signers) {
-		return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the certificate has %d of %d groups, expected a quorum", signers.Count(), signers.Len())
+		return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the certificate has %d of %d groups, expected a quorum", signers.Count(),
+			signers.Len())
 	}
 	if !r.isImprovedBy(votes.Commit.Bits) {
 		return nil

@@ -21,7 +21,8 @@ func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum, isUnvouched bool) 
 	}
 	for index := range sum.Votes.Commit.Bits.Union(sum.Votes.Plain.Bits).Indices() {
 		if entry := &r.committee.Entries[index]; entry.Member != sum.Member {
-			return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the sum of member=%d has group=%d of member=%d", sum.Member, entry.GroupID, entry.Member)
+			return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the sum of member=%d has group=%d of member=%d", sum.Member, entry.GroupID,
+				entry.Member)
 		}
 	}
 	isForeign := !p.isOwn(l.Origin)

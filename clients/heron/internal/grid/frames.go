@@ -68,12 +68,14 @@ func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 				return rule.NewError("SEGMENT-SUM-2", rule.CodeWrongSlot,
 					"an unverified sum has position=%d and member=%d, expected a later segment and a foreign link", position, l.Member)
 			}
-			subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) && sum.Member != l.Member}
+			subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) &&
+				sum.Member != l.Member}
 			return receive(subject, func(r *round) error { return p.addSum(r, l, sum, isUnvouched) })
 		})
 	case wire.KindCertificate:
 		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {
-			return receive(frameSubject{data: &votes.Data, hasPlainVote: votes.Plain.Bits.Count() > 0}, func(r *round) error { return p.addCertificate(r, l, votes) })
+			return receive(frameSubject{data: &votes.Data, hasPlainVote: votes.Plain.Bits.Count() > 0},
+				func(r *round) error { return p.addCertificate(r, l, votes) })
 		})
 	case wire.KindAttendance:
 		return wire.DecodeOrReject(frame.Payload, func(attendance *wire.Attendance) error {

@@ -232,7 +232,8 @@ func FuzzHandleFrame(f *testing.F) {
 		}
 		p.OpenLink(origin, 1)
 		err := p.HandleFrame(origin.Key, wire.Frame{Kind: kind, Payload: payload})
-		if actions := p.TakeActions(); len(actions.Results) > 0 || errors.Is(err, rule.ErrReject) && (len(actions.Bans) != 1 || actions.Bans[0].Origin != origin) {
+		if actions := p.TakeActions(); len(actions.Results) > 0 || errors.Is(err, rule.ErrReject) &&
+			(len(actions.Bans) != 1 || actions.Bans[0].Origin != origin) {
 			t.Fatalf("error=%v gave %d certificates and bans=%v", err, len(actions.Results), actions.Bans)
 		}
 	})

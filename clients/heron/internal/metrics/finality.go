@@ -22,7 +22,7 @@ type FinalityRecorder struct {
 	slotSegments, transferSeconds prometheus.Histogram
 	viewChanges, fullSlots        prometheus.Counter
 
-	// finalized is the last block that Update has counted, and open describes its slot until that is closed.
+	// finalized is the last block that FollowChain has counted, and open describes its slot until that is closed.
 	finalized *store.Entry
 	open      slotTotals
 

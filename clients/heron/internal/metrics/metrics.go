@@ -68,7 +68,8 @@ func New() *Metrics {
 		ImportedBlockBytes:   newCounter("puddlewick_imported_block_bytes_total", "Block bytes imported."),
 		BannedPeers:          newCounter("puddlewick_banned_peers_total", "Peers whose penalty reached 100."),
 		ImportSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "puddlewick_block_import_seconds", Help: "Time of the transition and its signature checks.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+			Name: "puddlewick_block_import_seconds", Help: "Time of the transition and its signature checks.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
 		OmittingSlots: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "puddlewick_omitting_slots_total", Help: "Slots whose proposer kept sending segments without a queued transfer.",

@@ -33,7 +33,8 @@ func TestRemovedMemberDepartsOnlyWhileTheNodeStaysReady(t *testing.T) {
 			}
 		}
 		operation := types.Operation{Kind: types.KindRemoveMember, ExpirySlot: 9, Payload: ssz.Marshal(&types.RemoveMember{Member: 2})}
-		removal := keys.ProposeBlock(keys.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{keys.SignOperation(operation, "member", 0, 1, 2)}})
+		removal := keys.ProposeBlock(keys.Genesis, 1,
+			transition.Proposal{Operations: []*types.SignedOperation{keys.SignOperation(operation, "member", 0, 1, 2)}})
 		fixture.ImportBlocks(t, c.Chain, removal)
 		checkDeparting("unfinalized", isReadyAtRemoval, isReadyAtRemoval)
 		blocks := keys.ExtendChain(removal, 2, true)

@@ -192,7 +192,8 @@ func (d *discovery) dialBootNodes(c *peerCounts) {
 
 // chooseEntry returns a random entry of member that can be dialled, a confirmed one if possible, or nil.
 func (d *discovery) chooseEntry(member uint64, isUrgent bool) *wire.PeerEntry {
-	entries := slices.DeleteFunc(d.Book.ListMember(member), func(saved *addressbook.SavedEntry) bool { return !d.dialer.canDial(saved.Entry.PublicKey, isUrgent) })
+	entries := slices.DeleteFunc(d.Book.ListMember(member),
+		func(saved *addressbook.SavedEntry) bool { return !d.dialer.canDial(saved.Entry.PublicKey, isUrgent) })
 	if len(entries) == 0 {
 		return nil
 	}

@@ -52,7 +52,8 @@ func newLoopbackNode(t *testing.T, keys *fixture.Network, member uint64, keyRole
 	fixture.CheckError(t, err)
 	n.Network, err = New(Options{
 		Core: core.New(core.Options{Chain: opened, Environment: n, IsSyncAssumed: true}), Identity: own, Book: addressbook.New(own.PublicKey, member, nil),
-		Logger: slog.New(slog.DiscardHandler), Faults: new(faults.Injector), Metrics: metrics.New(), ListenAddress: "127.0.0.1:0", MaxPeers: 8, ServeRate: 1 << 30,
+		Logger: slog.New(slog.DiscardHandler), Faults: new(faults.Injector), Metrics: metrics.New(), ListenAddress: "127.0.0.1:0", MaxPeers: 8,
+		ServeRate: 1 << 30,
 	})
 	fixture.CheckError(t, err)
 	t.Cleanup(func() { _ = n.host.Close() })

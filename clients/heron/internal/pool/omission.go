@@ -17,7 +17,7 @@ type omissionDetector struct {
 	// position is the latest head's, whose view has had a head since the monotonic time viewStartedAt.
 	position      types.Position
 	viewStartedAt time.Duration
-	// latest waits for Pool.Update, unless isTaken.
+	// latest waits for Pool.FollowChain, unless isTaken.
 	latest  Omission
 	isTaken bool
 }

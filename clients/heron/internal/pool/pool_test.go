@@ -341,7 +341,8 @@ func (p *testPool) proposeRotation() *fixture.Node {
 	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9,
 		Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
 	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
-	return p.ProposeBlock(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
+	return p.ProposeBlock(p.Genesis, 1,
+		transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
 }
 
 func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {

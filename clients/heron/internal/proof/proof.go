@@ -96,7 +96,8 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	case !committee.IsWellFormed(commit.Bits):
 		return rule.NewError("PROOF-5", rule.CodeWrongCertificateBits, "bit count=%d, expected %d", commit.Bits.Len(), len(committee.Entries))
 	case !committee.IsQuorum(commit.Bits):
-		return rule.NewError("PROOF-6", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
+		return rule.NewError("PROOF-6", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(),
+			len(committee.Entries))
 	case commit.Signature == bls.InfinitySignature() || !h.rules.VerifyAggregate(committee, data, true, commit):
 		return rule.NewError("PROOF-7", rule.CodeBadCertificateSignature, "the aggregate for position=%d does not verify", data.Position)
 	}

@@ -89,7 +89,8 @@ func (c *HeldCursor) readCurrent(isValid bool) *Held {
 	}
 	key, value := c.iterator.Key(), c.store.getValue(c.iterator)
 	if len(value) != heldValueBytes {
-		c.store.checkError("read a held transfer", fmt.Errorf("sender=%d has size=%d, expected %d", binary.BigEndian.Uint64(key[1:]), len(value), heldValueBytes))
+		c.store.checkError("read a held transfer",
+			fmt.Errorf("sender=%d has size=%d, expected %d", binary.BigEndian.Uint64(key[1:]), len(value), heldValueBytes))
 	}
 	c.current = Held{
 		SignedTransfer: ssz.FromBytes[types.SignedTransfer](value)[0], Hash: types.Root(key[17:]),

@@ -70,7 +70,7 @@ func (s *server) fetchCertifiedChain(result *Result) {
 	for hasProgress := !result.isUnavailable; hasProgress && needsCertifiedBlock(s.chain, certificate); {
 		hasProgress = s.fetchBlocks(wire.RequestCertifiedBlocksAfter, result)
 	}
-	_ = s.rejectData(addUnincludedCertificate(s.chain, certificate)) // reject has logged the cause.
+	_ = s.rejectData(addUnincludedCertificate(s.chain, certificate)) // rejectData has logged the cause.
 }
 
 func (s *server) importFetched(prepared chain.PreparedBlock, result *Result) error {

@@ -20,7 +20,8 @@ func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 		c := network.OpenChain(t, vfs.NewMem(), chain.Options{Pin: &store.Pin{Root: pinned.Root(), Epoch: pinEpoch}})
 		fetcher := NewFetcher(NewMachine(Options{Chain: c}), nil)
 		fetcher.pinnedHeader.Store(pinned)
-		err := fetcher.adoptBundle(&Bundle{State: blocks[7].State, block: blocks[7].Block, record: exporter.GetView().Record, extension: c.Sets.StartExtension()})
+		err := fetcher.adoptBundle(&Bundle{State: blocks[7].State, block: blocks[7].Block, record: exporter.GetView().Record,
+			extension: c.Sets.StartExtension()})
 		if headSlot := c.GetView().Head.Header.Position; (err == nil) != isIgnored || headSlot.GetSlot() != 0 {
 			t.Errorf("pin_epoch=%d: error=%v with head slot=%d, expected is_ignored=%t with 0", pinEpoch, err, headSlot, isIgnored)
 		}

@@ -147,7 +147,7 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 			return errStop
 		}
 		return nil
-	}) // request has logged any fault of the peer.
+	}) // sendRequest has logged any fault of the peer.
 	if isTowardPin {
 		f.machine.recordPinResponse(source.peer, err)
 	}

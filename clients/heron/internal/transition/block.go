@@ -59,7 +59,8 @@ func (r *Rules) CheckHeader(schedule *state.Schedule, block *types.Block, option
 	message := r.Domains.Block.ComputeMessage(block.Root)
 	if !options.IsUnsigned && !options.IsReplay &&
 		!r.verifyWithCertificates(schedule.Committee, header.Proposer, key, message, &block.Signature, block.Body.Certificates) {
-		return rule.NewError("STF-HEADER-4", rule.CodeBadBlockSignature, "the signature of block %s does not verify for proposer=%d", block.Root, header.Proposer)
+		return rule.NewError("STF-HEADER-4", rule.CodeBadBlockSignature, "the signature of block %s does not verify for proposer=%d", block.Root,
+			header.Proposer)
 	}
 	if bodyRoot := block.GetBodyRoot(); header.BodyRoot != bodyRoot {
 		return rule.NewError("STF-HEADER-5", rule.CodeWrongBodyRoot, "body_root=%s, expected %s", header.BodyRoot, bodyRoot)

@@ -14,7 +14,7 @@ type Proposal struct {
 	BlockEvidence []types.BlockEvidence
 	VoteEvidence  []types.VoteEvidence
 	Operations    []*types.SignedOperation
-	// Transfers are verified under the parent state's keys and fit the block. Build takes
+	// Transfers are verified under the parent state's keys and fit the block. BuildBlock takes
 	// ownership of Transfers and TransferHashes.
 	Transfers      []types.SignedTransfer
 	TransferHashes []ssz.Hash

@@ -159,9 +159,11 @@ func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
 	}
 	if signers := certificate.GetSigners(); !committee.IsQuorum(signers) {
-		return rule.NewError("STF-CERT-5", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", signers.Count(), len(committee.Entries))
+		return rule.NewError("STF-CERT-5", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", signers.Count(),
+			len(committee.Entries))
 	}
-	if !r.VerifyAggregate(committee, &certificate.Data, true, &certificate.Commit) || !r.VerifyAggregate(committee, &certificate.Data, false, &certificate.Plain) {
+	if !r.VerifyAggregate(committee, &certificate.Data, true, &certificate.Commit) ||
+		!r.VerifyAggregate(committee, &certificate.Data, false, &certificate.Plain) {
 		return rule.NewError("STF-CERT-6", rule.CodeBadCertificateSignature, "an aggregate for position=%d does not verify", certificate.Data.Position)
 	}
 	return nil

@@ -114,7 +114,8 @@ func sumPossessedKeys(groups []types.NewGroup) (groupKeys []types.BLSKey) {
 	var proofs []*bls.Signature
 	for _, group := range groups {
 		for i := range group.Validators {
-			keys, proofs = append(keys, bls.ParsePublicKey(&group.Validators[i].PublicKey)), append(proofs, bls.ParseSignature(&group.Validators[i].PossessionProof))
+			keys, proofs = append(keys, bls.ParsePublicKey(&group.Validators[i].PublicKey)),
+				append(proofs, bls.ParseSignature(&group.Validators[i].PossessionProof))
 		}
 		sum := bls.SumKeys(keys[len(keys)-len(group.Validators):])
 		if sum == nil {

@@ -127,7 +127,8 @@ type Block struct {
 func NewBlock(signed *SignedBlock, transferHashes []ssz.Hash) *Block {
 	block := &Block{SignedBlock: *signed, Root: signed.Header.Root()}
 	block.GetEncoding = func() []byte { return ssz.Marshal(&block.SignedBlock) }
-	block.setPartRoots(sync.OnceValue(func() []ssz.Hash { return ComputePartRoots(block.Body.Transfers, block.GetTransferHashes()) }), len(block.Body.Transfers))
+	block.setPartRoots(sync.OnceValue(func() []ssz.Hash { return ComputePartRoots(block.Body.Transfers, block.GetTransferHashes()) }),
+		len(block.Body.Transfers))
 	block.GetTransferHashes = sync.OnceValue(func() []ssz.Hash {
 		if transferHashes != nil {
 			return transferHashes

@@ -55,7 +55,8 @@ func runGrid(in *input) (object, error) {
 	n := &gridNode{history: h, clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)},
 		committees: map[types.Root]*state.Committee{h.state.Committee.Root: h.state.Committee}}
 	n.pool = grid.NewPool(grid.Options{
-		Rules: h.rules, Clock: &n.clock, Chain: n, Self: grid.Origin{Key: getLinkKey(math.MaxUint64), Member: uint64(in.Member)}, Random: rand.New(rand.NewPCG(0, 0)),
+		Rules: h.rules, Clock: &n.clock, Chain: n, Self: grid.Origin{Key: getLinkKey(math.MaxUint64), Member: uint64(in.Member)},
+		Random: rand.New(rand.NewPCG(0, 0)),
 	})
 	for index, member := range in.LinkMembers {
 		n.pool.OpenLink(grid.Origin{Key: getLinkKey(uint64(index)), Member: uint64(member)}, 1)

@@ -57,7 +57,8 @@ func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, now
 	credential := &c.Signed.Credential
 	switch {
 	case credential.Role != c.Role || credential.Subject != c.Subject:
-		return rule.NewError("CRED-1", rule.CodeWrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role, c.Subject)
+		return rule.NewError("CRED-1", rule.CodeWrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role,
+			c.Subject)
 	case uint64(max(nowMs, 0)/1000) > credential.ExpiryTime:
 		return rule.NewError("CRED-2", rule.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
 	case c.IsDenied:
