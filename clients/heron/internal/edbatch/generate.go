@@ -119,7 +119,7 @@ func emitTranspose() {
 	}
 }
 
-// emitMove writes gather or scatter. A bucket's doubles move in three blocks of 8.
+// emitMove writes gatherBuckets or scatterBuckets. A bucket's doubles move in three blocks of 8.
 func emitMove(isGather bool) {
 	for index, distance := range []int{1, 2, 4} {
 		emit("low%d := archsimd.LoadUint64x8(&transposeIndices[%d])", distance, 2*index)
@@ -195,9 +195,9 @@ func main() {
 	emitLoadWords()
 	emitLinearOperations()
 	emitSelectSigned()
-	emit("func (p *vectorPoint) gather(buckets *[laneCount]*bucket) {")
+	emit("func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {")
 	emitMove(true)
-	emit("func (p *vectorPoint) scatter(buckets *[laneCount]*bucket) {")
+	emit("func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {")
 	emitMove(false)
 	source, err := format.Source(output.Bytes())
 	if err == nil {
