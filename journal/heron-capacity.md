@@ -64,7 +64,30 @@ A batch has one fsync and one multi-pairing, in which signatures under one key s
 
 On a network of three nodes, a new one was ready 0.7 s after opening its store, 21 slots past its anchor (one run).
 
-**A restarted node** is ready before it has links. Killing each of 12 nodes in turn, with 40 ms links and 333 transfers/s, gave a p99 of 0.70 s and a maximum of 0.83 s, so readiness was left as it is.
+### A join's CPU time
+
+A new node joined four heron nodes with 6 s slots, 333 transfers/s and 100,000 accounts, on a saturated host. From its start to ready it took **0.43 s of CPU time** two slots past its anchor, 1.1 s at 19 slots and 1.9 s at 30: about 3 ms for each segment. Two profiles at 19 slots:
+
+| Work | Share |
+|---|---|
+| SHA-256: the genesis, the chunks, and each segment's body and state roots | 29% |
+| BLS, of which hashing the headers to the curve is 6% | 15% |
+| Applying transfers, mostly the copies of pages | 10% |
+| The collector | 6% |
+| System calls | 6% |
+| The transfer index | 4% |
+
+The floor with a state root for each segment is the first two rows, so under half of the time. 50 joiners need 55 s of CPU time at 19 slots, which is 8 s on the seven cores that the network of `join.yaml` left free of 16. That explains only a part of its 21.9 s. The serving side was not profiled.
+
+| Tried: CPU s (slots past the anchor), stopped for 90% of the time | |
+|---|---|
+| As it is | 0.83 (7), 1.37 (18), 1.57 (31) |
+| A syncing node also batches the segments after its proof | 0.90 (12), 1.22 (26) |
+| Also batches of up to 500 ms instead of 100 | 0.96 (10), 1.26 (22), 1.82 (34) |
+
+Without the stops, all three took 1.9 to 2.0 s at 29 to 33 slots, twice each. The gain is within the noise, so both changes were removed. **Not built:** one state root for several anchored segments (SYNC-JUMP-2, step 5). It could save a part of the first and third rows, but every stored block of heron's tree has a committed state and can be served.
+
+**A restarted node** is ready before it has links. Killing each of 12 nodes in turn, with 40 ms links and 333 transfers/s, gave a p99 of 0.70 s and a maximum of 0.83 s, so readiness was left as it is. Its builds wait for links ([heron-streaming.md](heron-streaming.md)).
 
 ## Left as it is
 

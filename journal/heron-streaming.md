@@ -78,6 +78,14 @@ So about 14.5 ms are fixed, without the signer, against a target of 12 with it. 
 
 **A node that stayed a segment behind finalized nothing,** since only the highest proof waits for its block. Another client showed that, and `TestNodeThatIsBehindFinalizesEachSegmentAtItsImport` failed for heron too until it had SEGMENT-FINAL-1.
 
+## Silent partitions and restarts
+
+Both faults were found by reading, and neither fix was timed on a network.
+
+**A forwarding dial waited for the kernel,** which repeats a lost SYN after 1 and 3 s, and then for its timeout of 5 s and the redial delay. A timeout of two intervals would never connect over a slow route or with a slow resolver. Repeating whole handshakes would add to an overload. So only the TCP attempts overlap, one every two intervals, and the delay now counts from a dial's start. An open forwarding connection had no limit on unacknowledged data, so it resumed only with the kernel's next retransmission; it now has the links' limit. A handshake that hangs behind a proxy still takes 5 s.
+
+**A restarted node could build before it had a link.** Its signer then signed a segment that reached nobody. Staying `syncing` until then is impossible, since only a ready node has links, and an empty answer would lose the slot of a signer with one node. The build waits instead, and the signer's own timeout takes it to another client (`TestRestartedNodeBuildsOnceItCanPush`).
+
 ## Overload
 
 30 heron nodes on two cores, with 2 s slots and 333 transfers/s, got four busy processes each for eight slots. Finality lagged by up to eight slots, and was current four slots after the spike (one run). Nothing was changed for it.

@@ -28,12 +28,12 @@ func (c *Chain) isInAnchor(root types.Root) bool {
 	return roots != nil && (*roots)[root]
 }
 
-// IsBatchable reports whether block is a new segment whose import can wait for those that follow it: no vote depends on a
-// node that isSyncing, and none on a segment before the source of a verified proof.
-func (c *Chain) IsBatchable(block *types.Block, isSyncing bool) bool {
+// IsBatchable reports whether block is a new segment that precedes the source of a verified proof. More blocks are
+// then going to follow, so its import can wait for those.
+func (c *Chain) IsBatchable(block *types.Block) bool {
 	view, position := c.GetView(), block.Header.Position
-	precedesProof := view.Waiting != nil && position.IsBefore(view.Waiting.Proof.Data.Source.Position)
-	return position.IsSegment() && (isSyncing || precedesProof) && position.IsAfter(view.Head.Header.Position) && !c.Failures.IsFailedOrDescendant(block.Root)
+	return position.IsSegment() && view.Waiting != nil && position.IsBefore(view.Waiting.Proof.Data.Source.Position) &&
+		position.IsAfter(view.Head.Header.Position) && !c.Failures.IsFailedOrDescendant(block.Root)
 }
 
 // PrepareBatch verifies the BLS signatures of batchable blocks together, and writes the blocks with one fsync. If

@@ -10,7 +10,7 @@ import (
 // A batch of imports ends with its response, or with the block that passes one of these limits.
 const (
 	maxBatchBytes = 1 << 20
-	maxBatchDelay = 500 * time.Millisecond
+	maxBatchDelay = 100 * time.Millisecond
 )
 
 // importBatch collects a response's blocks while the node is far behind, so that they share a signature batch and an fsync.
@@ -22,13 +22,9 @@ type importBatch struct {
 	startedAt time.Duration
 }
 
-func (b *importBatch) isBatchable(block *types.Block) bool {
-	return b.chain.IsBatchable(block, b.machine.RefreshState() == Syncing)
-}
-
 func (b *importBatch) addBlock(block *types.Block) error {
 	now := b.chain.Clock.Monotonic()
-	if !b.isBatchable(block) {
+	if !b.chain.IsBatchable(block) {
 		if err := b.importBlocks(); err != nil {
 			return err
 		}
@@ -48,7 +44,7 @@ func (b *importBatch) importBlocks() error {
 	// Another fetch may have imported some meanwhile.
 	blocks, knownCount := b.blocks, 0
 	b.blocks, b.byteCount = nil, 0
-	for ; knownCount < len(blocks) && !b.isBatchable(blocks[knownCount]); knownCount++ {
+	for ; knownCount < len(blocks) && !b.chain.IsBatchable(blocks[knownCount]); knownCount++ {
 		if err := b.importBlock(chain.PreparedBlock{Block: blocks[knownCount]}); err != nil {
 			return err
 		}
