@@ -85,7 +85,7 @@ The floor with a state root for each segment is the first two rows, so under hal
 | A syncing node also batches the segments after its proof | 0.90 (12), 1.22 (26) |
 | Also batches of up to 500 ms instead of 100 | 0.96 (10), 1.26 (22), 1.82 (34) |
 
-Without the stops, all three took 1.9 to 2.0 s at 29 to 33 slots, twice each. The gain is within the noise, so both changes were removed. **Not built:** one state root for several anchored segments (SYNC-JUMP-2, step 5). It could save a part of the first and third rows, but every stored block of heron's tree has a committed state and can be served.
+Without the stops, all three took 1.9 to 2.0 s at 29 to 33 slots, twice each. The gain is within the noise, so both changes were removed (the commits "heron: batch a syncing node's segments up to the head" and "heron: remove the batching up to the head"). **Not built:** one state root for several anchored segments (SYNC-JUMP-2, step 5). It could save a part of the first and third rows, but every stored block of heron's tree has a committed state and can be served.
 
 **A restarted node** is ready before it has links. Killing each of 12 nodes in turn, with 40 ms links and 333 transfers/s, gave a p99 of 0.70 s and a maximum of 0.83 s, so readiness was left as it is. Its builds wait for links ([heron-streaming.md](heron-streaming.md)).
 

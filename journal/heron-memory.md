@@ -79,4 +79,4 @@ One run each, of heron nodes on eight cores, with the default block limit and 40
 | 10 nodes, 1 s slots, 2,000 transfers/s, 120 slots apart, with equivocation, restarts and 3 joiners | 23,871 | 1.21 | 109 | 15.0 |
 | 5 nodes, 2 s slots, 34 slots apart, 10,000 transfers/s in 30 of them | 50,000 | Not comparable | 158 | 9.9 |
 
-No joiner returned to syncing. Both limits are near. Finality waited for the minority's import of the other branch, which took 10 of the first run's 15 slots. Three heap profiles at the second run's peaks had 35 to 45 MB of states, 5 to 16 of Ed25519 batches, 3 to 14 of forwarding lists, and up to 12 of submissions. The batches are that large because all shards of a block run at once when there are enough cores. Running fewer at once would slow every large block, and was not tried.
+No joiner returned to syncing. Both limits are near. Finality waited for the minority's import of the other branch, which took 10 of the first run's 15 slots. Three heap profiles at the second run's peaks had 40 to 50 MB of states, 5 to 16 of Ed25519 batches, 3 to 14 of forwarding lists, and up to 12 of submissions. The batches are that large because all shards of a block run at once when there are enough cores. Running fewer at once would slow every large block, and was not tried.

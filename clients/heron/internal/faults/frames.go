@@ -135,7 +135,7 @@ func (i *Injector) InspectVote(c *core.Core, frame wire.Frame) {
 	}
 	sumFrame := wire.NewFrame(wire.KindSum, sum)
 	var collectors []grid.Origin
-	c.Votes.Access(func(pool *grid.Pool) { collectors = pool.ListForeignCollectors(data.GetBlockSlot()) })
+	c.Votes.AccessPool(func(pool *grid.Pool) { collectors = pool.ListForeignCollectors(data.GetBlockSlot()) })
 	i.mutex.Lock()
 	if i.dishonestSums.Has(data) {
 		collectors = nil
