@@ -23,7 +23,7 @@ One network of 12 nodes with `GOMAXPROCS=2`, 3 s slots and 2,000 transfers a blo
 
 The collector's tuner woke 4 times a second and Pebble's compaction scheduler 10 times; each was 0.47% of the profile, without the runtime's cost of waking. The tuner now runs after each collection. Pebble exports its scheduler without the timer only under a name that ends in `ForTest`. The timer exists to notice a higher concurrency limit, and heron's limit is always one. An idle store took 10.8 to 11.0 ms of CPU time in 6 s with the timer and 0.4 to 0.6 ms without (three runs each, side by side on a loaded machine, 1 ms of slack). The tuner's gain was not measured separately.
 
-In Pebble 2.1.7 that constructor returns the default scheduler's type and omits only the timer's goroutine. A scheduler of our own would repeat its locking. So the constructor stays, the limit of one is set explicitly, and a test writes past the level-0 stop threshold.
+In Pebble 2.1.7 that constructor returns the default scheduler's type and omits only the timer's goroutine. A scheduler of our own would repeat its locking. heron used it for a time, and now has the default scheduler again: 0.47% does not justify a dependence on a constructor for Pebble's tests.
 
 ## Page faults
 

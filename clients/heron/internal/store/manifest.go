@@ -21,6 +21,7 @@ type filePrefix struct {
 	Checksum              uint32
 }
 
+// parseManifestName exists because Pebble exports a parser only for the names of its logs.
 func parseManifestName(name string) (fileNumber uint64, isManifest bool) {
 	digits, hasPrefix := strings.CutPrefix(name, manifestPrefix)
 	fileNumber, err := strconv.ParseUint(digits, 10, 64)

@@ -150,11 +150,6 @@ func (s *Store) openDatabase() (err error) {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
-	// The default scheduler wakes ten times a second to see whether more compactions are allowed.
-	// This is the same type without that timer, which a constant limit does not need: the end of
-	// one compaction starts the next (journal/heron-runtime.md). Check that again after a Pebble upgrade.
-	pebbleOptions.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
-	pebbleOptions.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Keys start with the sender, so each compaction of L0 rewrites the whole base level. With the default
 	// of 64 MiB, that cost triples during a stall of 600 slots (journal/heron-store.md).
 	pebbleOptions.LBaseMaxBytes, pebbleOptions.Experimental.LevelMultiplier = 4<<20, 4

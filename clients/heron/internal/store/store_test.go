@@ -59,9 +59,9 @@ func TestDamageToSyncedWritesIsFatal(t *testing.T) {
 	}
 }
 
-// Without a timer, only flushes and finished compactions start compactions. If they did not, the
+// Compactions keep up with a burst of writes. If they did not, the
 // writes would block at L0StopWritesThreshold.
-func TestCompactionsRunWithoutTimer(t *testing.T) {
+func TestCompactionsKeepUpWithWrites(t *testing.T) {
 	const flushCount = 500
 	s := openInMemory(t, vfs.NewMem())
 	for range flushCount {
