@@ -176,10 +176,10 @@ func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
 	return c.getSlotEndMs(position) - c.schedule.scaleDuration(voteMarginMs)
 }
 
-// canReachVoters reports whether a segment that is signed now can be imported before its vote deadline. The spread
-// crosses the network once, and a block round at least twice (SEGMENT-PROPOSE-1).
+// canReachVoters reports whether a segment that is signed now can arrive before its vote deadline.
+// A push crosses the network up to twice: to a member, and to its other nodes (SEGMENT-PROPOSE-1).
 func (c *Core) canReachVoters(position types.Position) bool {
-	return c.now.MonotonicMs+c.getBlockRoundMs()/2 < c.getVoteDeadlineMs(position)
+	return c.now.MonotonicMs+c.schedule.roundTripMs < c.getVoteDeadlineMs(position)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.

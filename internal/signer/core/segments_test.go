@@ -258,7 +258,7 @@ func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 }
 
 func TestSegmentThatCannotReachTheVotersIsNotSigned(t *testing.T) {
-	const deadlineMs = testSlotMs - voteMarginMs - testRoundMs/2
+	const deadlineMs = testSlotMs - voteMarginMs - testRoundTripMs
 	for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
 		h := newStreamingHarness(t, testRoundMs, streamingSlot)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
