@@ -56,6 +56,26 @@ The rest of the difference is reading the index. **These still miss the target:*
 | `governance create` downloaded the head state, 640 MB, and the reference cloned it | The manifest and the one account that the operation changes, which the reference sees as account 0. A change of the set also gets the validators |
 | `governance show`, `sign` and `merge`, `credential revoke` and `checkpoint` built the genesis state | The index, which has every owner |
 | An account took seven hashes | Four: the right half of its tree depends only on its member. 4,096 accounts took 3.0 and 3.1 ms instead of 4.9 and 5.1 |
-| `account list` and the gateway's balances read every chunk | Only those that have an account of the member, by the index. A real genesis lists one member after another, so that is the member's share. A devnet interleaves them and gains nothing, so this was not timed |
+| `account list` and the gateway's balances read every chunk | Only those that have an account of the member, by the index. A real genesis lists one member after another, so that is the member's share. A devnet interleaves them and gains nothing |
 
-The first command cannot reach the target: the pinned root proves the owners only through 50 million hashes.
+## The first command and `account list` cannot reach the target
+
+One node, and a genesis that lists 40 members one after another, as a real one does. CPU seconds on shared cores, three alternating runs.
+
+| | 100,000 accounts | 10 million |
+|---|---|---|
+| The first `account show` | 0.16, 0.21, 0.19 | 6.9, 6.7, 6.7 |
+| With one hash less for an account that has never sent | 0.16, 0.17, 0.17 | 5.4, 5.9, 5.8 |
+| `account list` | 0.06, 0.06, 0.06 | 1.70, 1.75, 1.67 |
+| With that, and buffered rows instead of a system call for each cell | 0.04, 0.05, 0.05 | 0.69, 0.68, 0.74 |
+
+The wrong guess was that proofs dominate `account list`. That holds only on a devnet, where every chunk has every member. Here it proves 62 chunks, and prints 250,000 rows instead of 2,500: its cost follows its answer.
+
+Two thirds of the first command were inside the hash function. The pinned root proves the owners only through 40 million hashes, which is 2.8 s at the 70 ns of an idle core, against a target of 0.35 s. No redesign below was built; each fails by its argument.
+
+| Redesign | Why not |
+|---|---|
+| Ship the manifest, and prove only the chunks that a command reads | It serves `account show` and `receipt`, but `transfer send` needs the member of every sender in a block. The cost would only move to the first payment |
+| Ship the first account of each member, and prove the chunks at the boundaries | No rule makes a member's accounts consecutive, so that proves nothing about the chunks between. One missed account could pay a UETR again |
+| Take the bank's accounts from its key files | An account whose key another host has would be missed in the same way |
+| Commit to the members in a list of their own, one byte for each account | It works, with 312,500 hashes, but changes the state's root, so it needs a new protocol version in every node |

@@ -14,6 +14,13 @@
 
 The epoch with 99 s began when a test suite started on the same cores. That it had the last row's cause is an inference.
 
-The banks' memory grew throughout. Each outbox keeps every account that it has sent from, with its key, and new senders keep appearing among 10 million. No heap profile was taken to confirm that.
+**The banks' memory** grew throughout, because new senders keep appearing among 10 million accounts. Two heap profiles of a smaller run, with 3 million accounts and 300,000 transfers between them, were compared. That run had a backlog, so most of the difference was payments in flight. Two parts outlive a payment, both in the outbox:
+
+| For each account that has sent | Growth | Change |
+|---|---|---|
+| Its signer, with the private key | 12.5 MB | Those of accounts without a queued payment are dropped once there are 16,384. A device's are kept, because finding one again is slow |
+| Its finalized nonce and key | 7.5 MB | None. Paying once rests on it, and the member's accounts bound it |
+
+So it was no leak for each transfer, and about three fifths of the growth should be gone. The hour was not repeated.
 
 **Next.** Give the banks four cores, with `--cores` listing ten, or a process each.
