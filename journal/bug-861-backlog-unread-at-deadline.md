@@ -8,6 +8,17 @@
 
 **Fix.** The limit is 16,384 blocks, and a new head costs only its new blocks and a comparison of pointers. The deadline is unchanged.
 
-**Still open.** With that fix, a smaller copy (7 nodes, 200 ms slots, 4,700 stalled slots, 1,500/s, five contended cores) resumed in 3.7 slots, but had read only 1.04 of 1.56 million results at the deadline, 58 s later. Finality lagged by over 100 slots meanwhile. That is about 16,000 results a second; the scenario needs 130,000.
+**That was not enough.** With that fix, a smaller copy (7 nodes, 200 ms slots, 4,700 stalled slots, 1,500/s, five contended cores) resumed in 3.7 slots, but had read only 1.04 of 1.56 million results at the deadline, 58 s later. Finality lagged by over 100 slots meanwhile. That is about 16,000 results a second; the scenario needs 130,000.
 
-**Test.** `make test-known-bugs BUG=861` runs the scenario, which takes an hour, and expects transfers without a result.
+**Second cause,** from a profile. After 16 unread slots an outbox skipped to a checkpoint, as if it had been offline: it downloaded the changed accounts, and asked the node's feed where its transfers were, although it held all of them. Most outboxes were waiting for those answers. The wrong guess was that storing results is slow: that took 6% of the runner's CPU time, about 3 µs each. The runner's own status query for each result took 20%, and its recording 13%.
+
+**Second fix.** The outbox applies its cached branch first. The blocks are linked by their roots, so one proof of the last covers all, usually without a request. Four nodes, 200 ms slots, 620 stalled slots, 840,000 transfers and 40 banks on eight cores of a contended host, alternately; the first pair was profiled.
+
+| | Before | After |
+|---|---|---|
+| `backlog_seconds` | 77,000 results unread at the deadline; 16.2; 14.7 | 27.3, 5.4, 3.4 |
+| `resume_slots`, which ends before the changed code runs | 61.1, 3.7, 3.6 | 55.7, 7.4, 5.5 |
+
+**Still open,** because the scenario itself has not run with this fix. The last two runs read about 150,000 and 230,000 results a second, where it needs 130,000.
+
+**Test.** `TestStallIsReadFromTheCachedBranch` and `TestOrphanedCachedBranchGivesNoResult`. `make test-known-bugs BUG=861` runs the scenario, which takes an hour, and expects transfers without a result.

@@ -67,7 +67,7 @@ func startGateway(t testing.TB, rate int, members ...uint64) *testGateway {
 	}
 	g.Endpoint, err = NewEndpoint(options)
 	requireNoError(t, err)
-	// Only setCore and setCredential reload, so that no test depends on the clock.
+	// Only setCore and setCredentials reload, so that no test depends on the clock.
 	g.setCore(newCore(1))
 	ctx, cancel := context.WithCancel(context.Background())
 	serverError := make(chan error, 1)
