@@ -24,9 +24,15 @@ func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
 	return orphan != nil && !c.GetView().Head.Header.Outranks(orphan) && c.IsMissing(orphan.ParentRoot)
 }
 
+// needsProofSource reports whether a proof waits for its source, and status has that proof's horizon.
+func needsProofSource(c *chain.Chain, status *wire.Status) bool {
+	horizon, isWaiting := getWaitingHorizon(c)
+	return isWaiting && status.FinalizedHorizon.IsAtOrAfter(horizon)
+}
+
 // needsBlocks implements the conditions of SYNC-FETCH-2.
 func needsBlocks(c *chain.Chain, status *wire.Status) bool {
-	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && status.FinalizedHorizon.IsAtOrAfter(horizon) {
+	if needsProofSource(c, status) {
 		return true
 	}
 	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.GetSlot(), c.Clock.NowMs()) &&

@@ -16,6 +16,10 @@ type pass struct {
 	hasImported, isUnavailable bool
 	// statuses holds the pass status of each authenticated peer.
 	statuses map[types.EdKey]*announcement
+	// failedPeers lists the peers whose task ended without delivering what they announced.
+	failedPeers []types.EdKey
+	// isInRecordRound is set once remaining holds the tasks of startRecordRound.
+	isInRecordRound bool
 }
 
 // syncingPeriod is the state of one period of syncing. A state change, a pause or a clock step resets it.
@@ -65,13 +69,28 @@ func (s *Scheduler) startPass() time.Duration {
 	}
 	period.pass, period.isPassDue = &pass{startedAt: now, statuses: map[types.EdKey]*announcement{}}, false
 	for _, peer := range peers {
-		task := &Task{peer: peer.Peer, announcement: peer.announcement, isHistoryUnavailable: period.isHistoryUnavailable, pass: period.pass}
-		period.pass.remaining = append(period.pass.remaining, task)
+		period.enqueueTask(peer)
 		if !peer.IsUnverified && peer.clockGapCount == period.clockGapCount {
 			period.pass.statuses[peer.Key] = new(peer.announcement)
 		}
 	}
 	return 0
+}
+
+// enqueueTask appends a task for the latest status of peer to the running pass.
+func (p *syncingPeriod) enqueueTask(peer *peerState) {
+	task := &Task{peer: peer.Peer, announcement: peer.announcement, isHistoryUnavailable: p.isHistoryUnavailable, pass: p.pass}
+	p.pass.remaining = append(p.pass.remaining, task)
+}
+
+// startRecordRound applies SYNC-FETCH-1 to the latest statuses, once a pass, because a replay can take slots (SYNC-ROUND-1 step 1).
+func (s *Scheduler) startRecordRound(current *pass) {
+	current.isInRecordRound = true
+	for _, peer := range s.listUsablePeers() {
+		if !peer.IsUnverified && !slices.Contains(current.failedPeers, peer.Key) && needsRecord(s.Chain, &peer.status) {
+			s.period.enqueueTask(peer)
+		}
+	}
 }
 
 // finishPass lets the monitor decide, and schedules the next pass if the period continues.
@@ -152,14 +171,25 @@ func (s *Scheduler) nextPassTask() (*Task, time.Duration) {
 		for len(current.remaining) > 0 {
 			task := current.remaining[0]
 			current.remaining = current.remaining[1:]
-			if s.peers[task.peer.Key] != nil && s.findRunningTask(task.peer) == nil &&
-				(s.requiresFetch(&task.announcement) || s.isFutureFetchDue(&task.announcement)) {
+			if s.peers[task.peer.Key] != nil && s.findRunningTask(task.peer) == nil && s.isPassTaskDue(task) {
 				return task, 0
 			}
 		}
-		s.finishPass(current)
+		if current.isInRecordRound {
+			s.finishPass(current)
+		} else {
+			s.startRecordRound(current)
+		}
 	}
 	return nil, 0
+}
+
+// isPassTaskDue reports whether task still has something to fetch. In the record round, that is a record or a proof's source.
+func (s *Scheduler) isPassTaskDue(task *Task) bool {
+	if task.pass.isInRecordRound {
+		return needsRecord(s.Chain, &task.status) || needsProofSource(s.Chain, &task.status) && s.requiresFetch(&task.announcement)
+	}
+	return s.requiresFetch(&task.announcement) || s.isFutureFetchDue(&task.announcement)
 }
 
 // addToPass counts a task's result. A slow task may end after its pass.

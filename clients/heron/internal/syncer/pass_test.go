@@ -129,3 +129,41 @@ func TestFetchOfKnownBlocksBecomesSlowAndResumesAfterThem(t *testing.T) {
 	}
 	f.checkStateDuringSlowFetch(Ready)
 }
+
+func TestPassFetchesRecordsOfLatestStatusesOnce(t *testing.T) {
+	f := newExitFixture(t)
+	announceHorizon := func(member byte, blockIndex int) {
+		status := f.buildStatus(6, 0)
+		status.FinalizedHorizon = f.blocks[blockIndex].Header.Position
+		f.machine.RecordStatus(Peer{Key: types.EdKey{member}, Member: uint64(member)}, status)
+	}
+	replay := f.advanceSlot()
+	// During the replay, member 2 announces a higher horizon and member 3 becomes live.
+	announceHorizon(2, 5)
+	announceHorizon(3, 5)
+	fixture.ImportBlocks(t, f.machine.Chain, f.blocks[6])
+	f.machine.CompleteTask(replay, Result{hasImported: true})
+	for _, member := range []uint64{2, 3} {
+		task, _ := f.machine.NextTask()
+		if task == nil || task.pass != replay.pass || task.peer.Member != member || task.status.FinalizedHorizon != f.blocks[5].Header.Position {
+			t.Fatalf("task=%+v, expected a fetch of the latest record of member %d in the same pass", task, member)
+		}
+		announceHorizon(1, 6)
+		f.machine.CompleteTask(task, Result{})
+	}
+	if task, _ := f.machine.NextTask(); task != nil && task.pass == replay.pass {
+		t.Fatalf("task for member %d in the same pass, expected one record round only", task.peer.Member)
+	}
+}
+
+func TestRecordRoundSkipsPeerWhoseFetchFailed(t *testing.T) {
+	f := newExitFixture(t)
+	failed := f.advanceSlot()
+	status := f.buildStatus(6, 0)
+	status.FinalizedHorizon = f.blocks[5].Header.Position
+	f.machine.RecordStatus(failed.peer, status)
+	f.machine.CompleteTask(failed, Result{})
+	if task, _ := f.machine.NextTask(); task != nil && task.pass == failed.pass {
+		t.Fatalf("second task for member %d in the same pass, expected none after its fetch failed", task.peer.Member)
+	}
+}

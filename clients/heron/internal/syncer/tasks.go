@@ -213,6 +213,9 @@ func (s *Scheduler) recordDelivery(peer *peerState, task *Task, result Result) {
 	peer.resumeRoot = types.Root{}
 	if isIncomplete {
 		peer.resumeRoot = result.lastRoot
+		if task.pass != nil {
+			task.pass.failedPeers = append(task.pass.failedPeers, peer.Key)
+		}
 	}
 	if result.hasImported || result.hasRecord || !isIncomplete {
 		peer.lastEmptyFetchAt = 0
