@@ -23,8 +23,8 @@ func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
 	if s.highest == nil {
 		return head
 	}
-	isLoose := s.highest.Data.Position.IsAfter(head.Block.Header.JustifiedPosition)
-	isStranded := isLoose && transition.CheckCertificateContext(head, slot, s.highest.Data) != nil
+	isUnincluded := s.highest.Data.Position.IsAfter(head.Block.Header.JustifiedPosition)
+	isStranded := isUnincluded && transition.CheckCertificateContext(head, slot, s.highest.Data) != nil
 	if isStranded && slot >= s.highest.dueSlot {
 		block, _ := s.FindBlock(s.highest.Data.BlockRoot)
 		return block

@@ -143,7 +143,7 @@ func checkHighestCertificate(h *harness) {
 	h.waitForSlot(6)
 	h.expectProposalOn(target)
 	peer := h.connectPeer()
-	h.waitUntil("NET-STATUS-3: a loose certificate follows the status", func() bool { return len(peer.Observe().Certificates) > 0 })
+	h.waitUntil("NET-STATUS-3: an unincluded certificate follows the status", func() bool { return len(peer.Observe().Certificates) > 0 })
 	expectSameRoot(h, "the announced certificate", &peer.Observe().Certificates[0], &certificate)
 	request := newBlocksAfterRequest(64, h.chain.GetHead().Block.Root(), h.GenesisRoot)
 	expected := requireValue(certified.BuildResponse(request))(h)
@@ -180,7 +180,7 @@ func checkCertificateFromPeer(h *harness) {
 	h.waitUntilSynced()
 	announce := func(certificate types.Certificate) *testpeer.Peer {
 		chain := *h.chain
-		chain.Loose = &testpeer.CertifiedChain{Certificate: certificate, Chain: certified}
+		chain.Unincluded = &testpeer.CertifiedChain{Certificate: certificate, Chain: certified}
 		peer := h.startPeer(&chain, h.newMemberOptions(1))
 		h.requireNoError(peer.Connect(h.node.peerAddress), "dial the peer port")
 		return peer

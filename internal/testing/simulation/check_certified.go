@@ -5,7 +5,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxBareStatusCount statuses may lack the loose certificate, so that a node need not send both in one call.
+// maxBareStatusCount statuses may lack the unincluded certificate, so that a node need not send both in one call.
 const maxBareStatusCount = 2
 
 // checkCertified checks a report on which a signer may lock, and records that the disk must keep it.
@@ -46,8 +46,8 @@ func (l *signerLink) checkRecoveredCertificate(message direct.Message) {
 	}
 }
 
-// checkLooseCertificate runs for each status that the node sends on s.
-func (n *nodeProcess) checkLooseCertificate(s *session, status *types.Status) {
+// checkUnincludedCertificate runs for each status that the node sends on s.
+func (n *nodeProcess) checkUnincludedCertificate(s *session, status *types.Status) {
 	certified := n.owner.image.certified
 	if !n.hasReportedCertified || !n.mustKeep(certified) ||
 		!certified.header.Position.IsAfter(types.MaxPosition(status.Head.JustifiedPosition, n.getHead().JustifiedPosition)) ||
@@ -57,7 +57,7 @@ func (n *nodeProcess) checkLooseCertificate(s *session, status *types.Status) {
 	}
 	s.bareStatusCount++
 	if s.bareStatusCount > maxBareStatusCount {
-		n.world.reportViolation("NET-STATUS-3", "%s sent %d statuses without its loose certificate for %s",
+		n.world.reportViolation("NET-STATUS-3", "%s sent %d statuses without its unincluded certificate for %s",
 			n.name, s.bareStatusCount, n.world.history.describeBlock(certified.root))
 	}
 }

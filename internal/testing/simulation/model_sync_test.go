@@ -103,7 +103,7 @@ func (m *model) sendStatus(peer int) {
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
 		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedHorizon(), IsReady: m.state == Ready,
 	}))
-	m.sendLooseCertificate(peer)
+	m.sendUnincludedCertificate(peer)
 }
 
 func (m *model) HandlePeerConnected(peer int) {

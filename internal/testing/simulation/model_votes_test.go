@@ -111,10 +111,10 @@ func (m *model) cacheEncodedCertificate(data []byte) {
 	}
 }
 
-func (m *model) sendLooseCertificate(peer int) {
+func (m *model) sendUnincludedCertificate(peer int) {
 	highest, _ := m.store.GetHighestCertificate()
 	if highest.Data.Position.IsAfter(m.getHead().JustifiedPosition) &&
-		int64(highest.Data.Position.GetSlot()) <= m.getClockSlot()-2 && m.defect != "does not send a loose certificate" {
+		int64(highest.Data.Position.GetSlot()) <= m.getClockSlot()-2 && m.defect != "does not send an unincluded certificate" {
 		m.host.SendCertificate(peer, ssz.MarshalUnchecked(&highest))
 	}
 }

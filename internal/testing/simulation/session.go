@@ -77,7 +77,7 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 		n.world.reportViolation("NET-STATUS-1", "%s sent a malformed Status: %v", n.name, err)
 	}
 	if s := n.sessions[peer]; s != nil {
-		n.checkLooseCertificate(s, &status)
+		n.checkUnincludedCertificate(s, &status)
 		s.isEstablished = s.isEstablished || status.IsReady
 		isEstablished, hasSynced := s.isEstablished, s.isSyncedQueued
 		s.isSyncedQueued = false

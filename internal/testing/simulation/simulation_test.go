@@ -97,7 +97,7 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 		{"drops finalize votes", "locks", "LATENCY"},
 		{"reports the head as certified", "locks", "SERVE-9"},
 		{"does not sync the highest certificate", "locks", "NODE-STORE-2"},
-		{"does not send a loose certificate", "locks", "NET-STATUS-3"},
+		{"does not send an unincluded certificate", "locks", "NET-STATUS-3"},
 		{"forwards unverified certificates", "network", "GRID-VERIFY-1"},
 		{"bans a link for a valid certificate", "network", "GRID-BAN-1"},
 		{"needs a recent block", "crashes", "LIVENESS"},

@@ -18,8 +18,8 @@ type Chain struct {
 	// Record is nil while only the genesis block is finalized.
 	Record   *types.FinalizedRecord
 	Handoffs types.Handoffs
-	// Loose is the highest certificate if no block includes it, and otherwise nil.
-	Loose *CertifiedChain
+	// Unincluded is the highest certificate if no block includes it, and otherwise nil.
+	Unincluded *CertifiedChain
 
 	roots          []types.Root             // of Blocks
 	adoptedRecords []*types.FinalizedRecord // each value that Record has had

@@ -109,10 +109,10 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 	case RequestRoutes:
 		return nil, nil
 	case RequestCertifiedBlocksAfter:
-		if c.Loose == nil {
+		if c.Unincluded == nil {
 			return NewUnavailableResponse(), nil
 		}
-		return serveDecoded(request, c.Loose.Chain.serveBlocksAfter)
+		return serveDecoded(request, c.Unincluded.Chain.serveBlocksAfter)
 	case RequestRecordAt:
 		return serveDecoded(request, c.serveRecordAt)
 	case RequestTime:

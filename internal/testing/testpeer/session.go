@@ -144,8 +144,8 @@ func (p *Peer) sendStatus() {
 		return
 	}
 	_ = p.WriteSession(NewFrame(KindStatus, p.GetStatus()).Encode())
-	if loose := p.chain.Load().Loose; loose != nil {
-		_ = p.WriteSession(NewFrame(KindCertificate, &loose.Certificate).Encode())
+	if unincluded := p.chain.Load().Unincluded; unincluded != nil {
+		_ = p.WriteSession(NewFrame(KindCertificate, &unincluded.Certificate).Encode())
 	}
 }
 

@@ -163,7 +163,7 @@ func addEarlyHeadCases(s *suite) {
 	n.addScript("proposal/head_after_the_slot", 75, "FC-BUILD-1 FC-CERT-3", func(s script) {
 		s.importChain(n.Extend(certified, 78, body{}))
 		s.addQuorum(certified, false)
-		// The highest certificate is loose and due, but it is on the head's chain and so not stranded.
+		// The highest certificate is unincluded and due, but it is on the head's chain and so not stranded.
 		s.expectProperty("proposal", s.run.Propose(77), "none")
 		s.expectProperty("proposal", s.run.Propose(78), "none")
 	})
