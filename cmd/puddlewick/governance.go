@@ -48,12 +48,23 @@ func (f *registryFlags) openOperation(ctx context.Context, path string) (openedO
 }
 
 func (c *connection) printOperation(output io.Writer, isJSON bool, file *governance.File, state registry) error {
+	if isJSON {
+		description, err := file.Describe(c.network.Config, state.core, state.owners)
+		if err != nil {
+			return err
+		}
+		return c.printAnswerJSON(output, description)
+	}
+	if err := c.printDescription(output, file, state); err != nil {
+		return err
+	}
+	return c.printMissingSignature(output, file)
+}
+
+func (c *connection) printDescription(output io.Writer, file *governance.File, state registry) error {
 	description, err := file.Describe(c.network.Config, state.core, state.owners)
 	if err != nil {
 		return err
-	}
-	if isJSON {
-		return c.printAnswerJSON(output, description)
 	}
 	expiry := fmt.Sprintf("after slot %d", description.ExpirySlot)
 	if !description.ExpiryTime.IsZero() {
@@ -65,9 +76,16 @@ func (c *connection) printOperation(output io.Writer, isJSON bool, file *governa
 		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n",
 			description.UnverifiedMembers, state.core.Position.GetSlot())
 	}
-	if missing := file.CheckPossession(c.network.Config); err == nil && missing != nil {
-		_, err = fmt.Fprintf(output, "  Missing:     %v\n", missing)
+	return err
+}
+
+// printMissingSignature prints a line for a rotation that its new key has not signed.
+func (c *connection) printMissingSignature(output io.Writer, file *governance.File) error {
+	if file.CheckPossession(c.network.Config) == nil {
+		return nil
 	}
+	_, err := fmt.Fprintf(output, "  Missing:     the signature of the new key, which proves that member %d holds it. Before the submission, that member runs\n"+
+		"               puddlewick governance sign FILE --network-dir DIR --member-key NEW_KEY_FILE --member %[1]d\n", file.GetRotation().Member)
 	return err
 }
 
@@ -102,13 +120,17 @@ With --devnet and no member, it approves as every member of the devnet.
 			return err
 		}
 		file := opened.file
-		if err := opened.printOperation(command.OutOrStdout(), false, file, opened.registry); err != nil {
+		if err := opened.printDescription(command.OutOrStdout(), file, opened.registry); err != nil {
 			return err
 		}
 		if err := errors.Join(file.CheckKeys(opened.network.Config), file.CheckAdmission(opened.core)); err != nil {
 			return err
 		}
 		if err := signer.approveOperation(opened.connection, opened.core, file); err != nil {
+			return err
+		}
+		// This follows the approval, which may be the missing signature.
+		if err := opened.printMissingSignature(command.OutOrStdout(), file); err != nil {
 			return err
 		}
 		if !*isConfirmed && !confirmOnTerminal(command, "Sign this operation?") {

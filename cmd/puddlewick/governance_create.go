@@ -114,7 +114,7 @@ func newRotateAccountKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rotate-account-key INDEX", Short: "Replace the key of one of a member's accounts", Args: cobra.ExactArgs(1)}
 	var payload types.RotateAccountKey
 	addPublicKeyFlag(command, &payload.PublicKey, "the new key, from \"keys generate\"")
-	return newDraftCommand(command, revocationAuthority, func(input draftInput) (_ types.Payload, err error) {
+	return newAccountDraftCommand(command, revocationAuthority, func(input draftInput) (_ types.Payload, err error) {
 		payload.Account, err = parseDecimalArgument("account", input.arguments[0])
 		return payload, err
 	})

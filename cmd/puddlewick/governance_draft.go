@@ -32,6 +32,22 @@ func (i draftInput) fetchOwners(account *uint64) (*sdk.Owners, error) {
 	})
 }
 
+// fetchAccountOwner returns the member of the finalized account whose index is argument.
+func (i draftInput) fetchAccountOwner(argument string) (uint64, error) {
+	account, err := parseDecimalArgument("account", argument)
+	if err != nil {
+		return 0, err
+	}
+	owners, err := i.fetchOwners(&account)
+	if err != nil {
+		return 0, err
+	}
+	if account >= owners.GetAccountCount() {
+		return 0, fmt.Errorf("account=%d, expected a finalized account, below account_count=%d", account, owners.GetAccountCount())
+	}
+	return owners.GetMember(account), nil
+}
+
 type payloadBuilder func(draftInput) (types.Payload, error)
 
 // authority is who approves a kind of operation.
@@ -57,10 +73,24 @@ type draftFlags struct {
 	afterPath    string
 	outputPath   string
 	shouldSubmit bool
+	// hasAccountArgument is true if the first argument is an account of the operation's member.
+	hasAccountArgument bool
 }
 
 // newDraftCommand completes a command that drafts one kind of operation.
 func newDraftCommand(command *cobra.Command, authority authority, buildPayload payloadBuilder) *cobra.Command {
+	addDraftFlags(command, authority, buildPayload)
+	return command
+}
+
+// newAccountDraftCommand is newDraftCommand for a command whose first argument is an account. On a devnet its owner is the default member.
+func newAccountDraftCommand(command *cobra.Command, authority authority, buildPayload payloadBuilder) *cobra.Command {
+	addDraftFlags(command, authority, buildPayload).hasAccountArgument = true
+	return command
+}
+
+// addDraftFlags also sets command.RunE.
+func addDraftFlags(command *cobra.Command, authority authority, buildPayload payloadBuilder) *draftFlags {
 	flags := &draftFlags{
 		connectionFlags: addConnectionFlags(command), authority: authority, signer: addMemberKeyFlags(command),
 		submission: addSubmitFlags(command), lifetime: addLifetimeFlag(command, defaultOperationLifetime),
@@ -74,7 +104,7 @@ func newDraftCommand(command *cobra.Command, authority authority, buildPayload p
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runDraft(command, arguments, buildPayload)
 	}
-	return command
+	return flags
 }
 
 // isDraftFixed reports whether the operator has chosen the draft's file or nonce, so that the command must not draft another.
@@ -189,6 +219,11 @@ func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Po
 		return input, err
 	case f.signer.hasIndex():
 		input.member = f.signer.index
+		return input, governance.CheckActiveMember(&input.head.Core, input.member)
+	case f.signer.keyPath == "" && c.devnet != nil && f.hasAccountArgument:
+		if input.member, err = input.fetchAccountOwner(arguments[0]); err != nil {
+			return input, err
+		}
 		return input, governance.CheckActiveMember(&input.head.Core, input.member)
 	case f.signer.keyPath == "":
 		return input, errors.New("this operation belongs to one member, expected --member INDEX or --member-key FILE")

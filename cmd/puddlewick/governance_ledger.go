@@ -36,7 +36,7 @@ The member's other blocked accounts stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	scope := addChoiceFlag(command, "block", "all", "the transfers to reject; it replaces these accounts' blocking", "all", "debits", "credits", "none")
-	return newDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
+	return newAccountDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
 		accounts, err := parseOwnAccounts(input)
 		if err != nil {
 			return nil, err

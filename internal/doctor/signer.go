@@ -19,6 +19,9 @@ import (
 const (
 	signerHealthTimeout  = 3 * time.Second
 	maxSignerHealthBytes = 64 << 10
+
+	absentSignerRemedy      = "Run doctor again once the signer runs."
+	unreportedClientsRemedy = "Before you stop a node, check that the signer's metric puddlewick_signer_usable_clients exceeds required-clients."
 )
 
 func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.File) []Finding {
@@ -37,7 +40,7 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if e.network.Config.IsDevelopment {
 		return append(findings, checkFailover(signer))
 	}
-	return append(findings, markFailoverUnconfirmed(checkFailover(signer)),
+	return append(findings, markFailoverUnconfirmed(checkFailover(signer), unreportedClientsRemedy, "the signer has no metrics-port"),
 		newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
 }
 
@@ -85,12 +88,11 @@ func checkFailover(signer *signerconfig.File) Finding {
 }
 
 // markFailoverUnconfirmed replaces a pass that only signer.yaml supports.
-func markFailoverUnconfirmed(failover Finding) Finding {
+func markFailoverUnconfirmed(failover Finding, remedy, reason string) Finding {
 	if failover.Severity != Passed {
 		return failover
 	}
-	return newFinding("failover", Warning, "Before you stop a node, check that its metric puddlewick_signer_usable_clients exceeds required-clients.",
-		"the signer does not report its usable clients, so it may have no spare one")
+	return newFinding("failover", Warning, remedy, "not checked, because %s", reason)
 }
 
 // examineSignerProcess returns the failover and signer checks, by what the running signer reports.
@@ -98,12 +100,13 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 	failover = checkFailover(signer)
 	reported, err := fetchSignerHealth(ctx, "http://"+nodeconfig.GetLocalAddress(signer.MetricsAddress, signer.MetricsPort)+"/health")
 	if err != nil {
-		return markFailoverUnconfirmed(failover),
+		return markFailoverUnconfirmed(failover, absentSignerRemedy, "the signer does not answer"),
 			newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
 	}
 	isIdentified := reported.GroupID != nil
 	if isIdentified && (*reported.GroupID != *signer.GroupID || reported.GenesisRoot != e.network.GenesisRoot) {
-		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.",
+		failover = markFailoverUnconfirmed(failover, absentSignerRemedy, "another signer answers on its metrics-port")
+		return failover, newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.",
 			"metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
 			signer.MetricsPort, *reported.GroupID, reported.GenesisRoot, *signer.GroupID, e.network.GenesisRoot)
 	}
@@ -112,7 +115,7 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 			"the signer requires %d clients and can use only %d, so it has no spare one", reported.RequiredClients, reported.UsableClients)
 	}
 	if !isIdentified {
-		failover = markFailoverUnconfirmed(failover)
+		failover = markFailoverUnconfirmed(failover, unreportedClientsRemedy, "the signer does not report its usable clients")
 	}
 	switch {
 	case reported.Status != "ok":

@@ -50,6 +50,21 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 	}
 }
 
+func TestFailoverWarningNamesAStoppedSigner(t *testing.T) {
+	directory := createDevnet(t)
+	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(1), nodeconfig.SignerFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.NotFoundHandler())
+	signer.MetricsPort = server.Listener.Addr().(*net.TCPAddr).Port
+	server.Close()
+	failover, _ := fileExaminer{network: directory.Network}.examineSignerProcess(t.Context(), signer)
+	if expected := newFinding("failover", Warning, absentSignerRemedy, "not checked, because the signer does not answer"); failover != expected {
+		t.Errorf("finding=%+v, expected %+v", failover, expected)
+	}
+}
+
 func TestFailoverDoesNotPassWithoutAHealthEndpoint(t *testing.T) {
 	directory := createDevnet(t)
 	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(1), nodeconfig.SignerFileName))

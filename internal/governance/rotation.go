@@ -28,5 +28,5 @@ func (f *File) CheckPossession(config types.Config) error {
 		return nil
 	}
 	return fmt.Errorf("the new public_key=%s has not signed this operation, so it may be mistyped; "+
-		"member %d must run `governance sign FILE --member-key NEXT_KEY --member INDEX` before it can be submitted", rotation.PublicKey, rotation.Member)
+		"member %d must run `governance sign FILE --member-key NEXT_KEY --member %[2]d` before it can be submitted", rotation.PublicKey, rotation.Member)
 }

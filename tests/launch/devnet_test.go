@@ -30,6 +30,18 @@ func expectSettlement(s *shell.Shell, devnetPath string) {
 	}
 }
 
+// expectBlockingWithoutMemberFlag blocks account 6, which belongs to member 2.
+func expectBlockingWithoutMemberFlag(s *shell.Shell, devnetPath string) {
+	s.Helper()
+	flags := " --submit --devnet " + devnetPath
+	s.ExpectFailure("governance create block-accounts 200"+flags, "below account_count=200")
+	s.ExpectFailure("governance create block-accounts 6 7"+flags, "account=7, expected a finalized account of member 2")
+	s.Run("governance create block-accounts 6" + flags)
+	if output, err := s.Try("transfer send --from 0 --to 6 --amount 5 --wait finalized --devnet " + devnetPath); !strings.Contains(output, "blocked") {
+		s.Errorf("output=%q and error=%v, expected a rejection as blocked", output, err)
+	}
+}
+
 func waitUntilReady(s *shell.Shell, statusLine string, nodeCount int) {
 	s.Helper()
 	s.WaitUntil("every node is ready", func() bool {
@@ -96,6 +108,7 @@ func TestDeploymentSettlesOverTLS(t *testing.T) {
 	}
 	waitUntilReady(s, "deployment status fleet", 3)
 	expectSettlement(s, "fleet")
+	expectBlockingWithoutMemberFlag(s, "fleet")
 	if s.ReadFile("logs-127.0.0.2/signatures-1.jsonl") == "" {
 		t.Error("the signature log in --log-dir is empty, expected votes")
 	}

@@ -110,7 +110,11 @@ func TestNodesRejoinAfterMemberKeyRotation(t *testing.T) {
 	c.Run("credential renew alder --network-dir network --member-key next.key --member 0 --prepare-rotation")
 	rotation := c.ApproveOperation("rotate", "rotate-member-key 0 --public-key "+nextKey, birch, cedar, dogwood)
 	c.ExpectFailure("governance submit "+rotation+" "+c.Members[birch].GetOnlineFlags(), "has not signed")
-	c.Run("governance sign " + rotation + " --network-dir network --member-key next.key --member 0")
+	c.expectOutput("governance sign "+rotation+" --network-dir network --member-key "+c.Members[birch].KeyPath,
+		"Missing:     the signature of the new key, which proves that member 0 holds it")
+	if output := c.Run("governance sign " + rotation + " --network-dir network --member-key next.key --member 0"); strings.Contains(output, "Missing") {
+		t.Errorf("output=%q, expected no missing signature when the new key signs", output)
+	}
 	c.Run("governance submit " + rotation + " " + c.Members[birch].GetOnlineFlags())
 	c.ExpectFailure("credential issue token --member-key alder/member.key --output retired.token "+c.Members[birch].GetOnlineFlags(),
 		"no active member has the key")
