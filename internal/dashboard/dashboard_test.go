@@ -179,6 +179,8 @@ func TestViewWithoutReadyNodes(t *testing.T) {
 	f := newFixture(1)
 	f.nodes[0].State, f.nodes[0].Head = sdk.NodeSyncing, sdk.Header{}
 	expectEqual(t, "cells", countCells(f.buildView()), "map[finalized:62 unknown:2]")
+	f.nodes[0].Finalized = sdk.Header{}
+	expectEqual(t, "verdict", f.buildView().Verdict.Title, "No node is ready")
 	f.nodes[0].Position, f.nodes[0].err = sdk.Position{}, errors.New("refused")
 	expectEqual(t, "verdict", f.buildView().Verdict.Title, "No node answers")
 }

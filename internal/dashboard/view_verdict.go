@@ -72,14 +72,14 @@ func evaluateNetwork(o *observation, v *view) verdict {
 	case len(o.unresolvedNodes) > 0:
 		names := strings.Join(slices.Sorted(maps.Keys(o.unresolvedNodes)), ", ")
 		return verdict{levelBad, conflictTitle, fmt.Sprintf("%s These nodes can no longer be compared: %.240s.", conflictDetail, names)}
-	case o.finalized == nil:
+	case !slices.ContainsFunc(o.nodes, func(node nodeState) bool { return node.err == nil }):
 		return verdict{levelBad, "No node answers", "The list of nodes below has each error."}
+	case o.finalized == nil || o.head == nil:
+		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
 	}
 	observed := o.getHealth()
 	age := fmt.Sprintf("The finalized block is %s old.", o.formatSlots(observed.GetDelaySlots()))
 	switch {
-	case o.head == nil:
-		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
 	case o.isIsolated(o.head):
 		return verdict{levelBad, "Nodes are isolated",
 			fmt.Sprintf("They reach only %.1f%% of the stake. "+
