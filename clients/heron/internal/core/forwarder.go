@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -35,6 +36,8 @@ type ForwardTarget struct {
 	IsBackup bool
 	// isStandby is set for a streaming target that builds no segment within an interval, unless the proposer fails.
 	isStandby bool
+	// viewChangeRoot is set for the nodes of the head's proposer while the head's view is above 0.
+	viewChangeRoot types.Root
 }
 
 // ForwardPlan says where the queued transfers go now.
@@ -96,30 +99,34 @@ type Delivery struct {
 	Slot                  uint64
 	IsBackup, IsStreaming bool
 	Transfers             []types.SignedTransfer
+	// ViewChangeRoot, unless zero, names a view change by the target's group. Nothing from before it counts as sent (SEGMENT-FORWARD-1, step 3).
+	ViewChangeRoot types.Root
 }
 
 // GetDelivery returns the delivery to one of the plan's targets.
 func (p *ForwardPlan) GetDelivery(target ForwardTarget) Delivery {
+	transfers := p.lists.transfers
 	if target.IsBackup {
-		return Delivery{p.Slot, true, p.IsStreaming, p.lists.backupTransfers}
+		transfers = p.lists.backupTransfers
+	} else if target.isStandby {
+		transfers = transfers[:p.lists.standbyCount]
 	}
-	if target.isStandby {
-		return Delivery{p.Slot, false, true, p.lists.transfers[:p.lists.standbyCount]}
-	}
-	return Delivery{p.Slot, false, p.IsStreaming, p.lists.transfers}
+	return Delivery{p.Slot, target.IsBackup, p.IsStreaming, transfers, target.viewChangeRoot}
 }
 
-// DeliveryCursor sends each transfer once on one connection for each slot. Its zero value has sent none.
+// DeliveryCursor sends each transfer once on one connection for each slot and view change. Its zero value has sent none.
 type DeliveryCursor struct {
-	slot      uint64
-	isBackup  bool
-	sentCount int
+	slot           uint64
+	isBackup       bool
+	sentCount      int
+	viewChangeRoot types.Root
 }
 
 // TakeUnsent returns the part of delivery that the connection lacks, and counts it as sent.
 func (d *DeliveryCursor) TakeUnsent(c *Core, delivery Delivery) []types.SignedTransfer {
-	if delivery.Slot != d.slot || delivery.IsBackup != d.isBackup {
-		*d = DeliveryCursor{slot: delivery.Slot, isBackup: delivery.IsBackup}
+	isNewViewChange := delivery.ViewChangeRoot != types.Root{} && delivery.ViewChangeRoot != d.viewChangeRoot
+	if delivery.Slot != d.slot || delivery.IsBackup != d.isBackup || isNewViewChange {
+		*d = DeliveryCursor{slot: delivery.Slot, isBackup: delivery.IsBackup, viewChangeRoot: delivery.ViewChangeRoot}
 	}
 	if d.sentCount >= len(delivery.Transfers) {
 		return nil
@@ -164,6 +171,7 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	}
 	if plan.routeInputs != previous.routeInputs {
 		c.planRoutes(&plan, view.HeadState.GetSchedule())
+		c.markViewChangeTargets(&plan, view.Head)
 	}
 	plan.LacksRoute = plan.routeInputs.isActive && !plan.hasRoute && c.Pool.GetQueuedCount() > 0
 	if len(plan.Targets) > 0 {
@@ -207,6 +215,24 @@ func (c *Core) planRoutes(plan *ForwardPlan, schedule *state.Schedule) {
 		}
 	}
 	plan.addTargets(backups, ForwardTarget{IsBackup: true, isStandby: true})
+}
+
+// markViewChangeTargets sets viewChangeRoot. head may be a later segment of the view, if several were imported between two plans.
+func (c *Core) markViewChangeTargets(plan *ForwardPlan, head *store.Entry) {
+	if !plan.IsStreaming || head.Header.Position.GetView() == 0 {
+		return
+	}
+	viewChangeRoot := head.Root
+	for entry := head; entry != nil && entry.Header.Position.GetNumber() > 1; entry = c.Chain.Store.GetEntry(viewChangeRoot) {
+		viewChangeRoot = entry.Header.ParentRoot
+	}
+	for _, signed := range c.Gossip.Routes.List() {
+		for index, target := range plan.Targets {
+			if signed.Route.GroupID == head.Header.Proposer && signed.Route.HasNode(target.PublicKey) {
+				plan.Targets[index].viewChangeRoot = viewChangeRoot
+			}
+		}
+	}
 }
 
 // addTargets gives role to those of nodes that have none yet, or only a standby's.

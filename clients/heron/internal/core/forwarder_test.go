@@ -18,7 +18,7 @@ func TestRedialDelayIsAtMostTwoIntervalsWhileStreaming(t *testing.T) {
 }
 
 // A receiver drops what its head includes (FORWARD-4, step 4), so a copy from before the reorg does not count as sent.
-func TestOrphanedTransfersAreResentToTheNextSlotsBackup(t *testing.T) {
+func TestOrphanedTransfersAreResentToABackup(t *testing.T) {
 	s := newStreamTest(t, 16)
 	s.addRoutes()
 	s.certifyBlock(s.first)
@@ -33,11 +33,11 @@ func TestOrphanedTransfersAreResentToTheNextSlotsBackup(t *testing.T) {
 	}
 	var plan ForwardPlan
 	var cursor DeliveryCursor
-	// takeUnsent returns the next batch for the node of slot 3's proposer, who is the first backup of slot 2.
+	// takeUnsent returns the next batch for the node of slot 4's proposer, a backup of slot 2 who proposes neither view change.
 	takeUnsent := func() []types.SignedTransfer {
 		s.advanceClock(s.Chain.GetSegmentInterval())
 		plan = s.PlanForwarding(plan)
-		index := slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 3 })
+		index := slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 4 })
 		return cursor.TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[index]))
 	}
 	takeUnsent()
@@ -52,4 +52,44 @@ func TestOrphanedTransfersAreResentToTheNextSlotsBackup(t *testing.T) {
 		t.Fatalf("resent %d transfers after the reorg, expected the 2 of the orphaned view change", len(resent))
 	}
 	checkEqual(t, "transfer count after the resend", []int{len(takeUnsent())}, 0)
+}
+
+// The backup's node may have dropped transfers for a segment that this node never imported.
+func TestQueuesAreResentOnceToTheProposerOfAViewChange(t *testing.T) {
+	for name, isLaterSegmentFirst := range map[string]bool{"view change is the head": false, "later segment is the head": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStreamTest(t, 16)
+			s.addRoutes()
+			s.certifyBlock(s.first)
+			transfers := s.network.MakeTransfers(1, nil, 4, 5)
+			s.submitTransfers(transfers...)
+			var plan ForwardPlan
+			var cursors [6]DeliveryCursor
+			// takeUnsent returns the next batch for the node of slot 2's proposer, who changes the view, and that for slot 4's.
+			takeUnsent := func() []types.SignedTransfer {
+				s.advanceClock(s.Chain.GetSegmentInterval() / 2)
+				plan = s.PlanForwarding(plan)
+				var batches [6][]types.SignedTransfer
+				for _, target := range plan.Targets {
+					index := target.PublicKey[0]
+					batches[index] = cursors[index].TakeUnsent(s.Core, plan.GetDelivery(target))
+				}
+				return slices.Concat(batches[2], batches[4])
+			}
+			checkEqual(t, "first batches", takeUnsent(), slices.Concat(transfers, transfers)...)
+			head := s.network.ProposeAt(s.first, types.NewSegmentPosition(1, 1, 1), transition.Proposal{
+				Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)}, Transfers: transfers[:1],
+			})
+			fixture.ImportBlocks(t, s.Chain, head)
+			expected := transfers
+			if isLaterSegmentFirst {
+				head, expected = s.network.ContinueSlot(head, transfers[1]), transfers[2:]
+				fixture.ImportBlocks(t, s.Chain, head)
+			}
+			checkEqual(t, "resent transfers", takeUnsent(), expected...)
+			checkEqual(t, "transfers after the resend", takeUnsent())
+			fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(head))
+			checkEqual(t, "transfers after the view's next segment", takeUnsent())
+		})
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// target keeps a forwarding connection to one node, and sends each transfer once on it for each slot.
+// target keeps a forwarding connection to one node, and sends each transfer once on it for each slot and view change.
 type target struct {
 	targetAddress
 	server  *Server
@@ -42,7 +42,7 @@ func startTarget(server *Server, address targetAddress) *target {
 // setDelivery replaces the list to send.
 func (t *target) setDelivery(delivery core.Delivery) {
 	t.mutex.Lock()
-	isChanged := delivery.Slot != t.delivery.Slot || len(delivery.Transfers) != len(t.delivery.Transfers)
+	isChanged := delivery.Slot != t.delivery.Slot || len(delivery.Transfers) != len(t.delivery.Transfers) || delivery.ViewChangeRoot != t.delivery.ViewChangeRoot
 	t.delivery = delivery
 	t.mutex.Unlock()
 	if isChanged {

@@ -427,3 +427,22 @@ func TestTransferIsRefusedUntilItsDamagedPredecessorIsRepaired(t *testing.T) {
 	p.importBlocks(p.ExtendChain(p.Genesis, 2, false)...)
 	p.checkSelected(own)
 }
+
+func TestDroppedCandidatesAreAcceptedAgainAfterAReorg(t *testing.T) {
+	p := newTestPool(t, 100)
+	transfers := p.MakeTransfers(1, nil, 4, 5)
+	orphaned, branch := p.ExtendChain(p.Genesis, 1, false, transfers[:2]...), p.ExtendChain(p.Genesis, 2, false)
+	p.importBlocks(orphaned...)
+	slot := p.chain.GetCurrentSlot() + 1
+	p.ReceiveBatch(0, &wire.TransferBatch{Slot: slot, Transfers: transfers})
+	p.checkSelected(transfers[2:])
+	p.importBlocks(branch...)
+	p.checkSelected(nil)
+	resent := slices.Clone(transfers)
+	resent[3].Signature[0]++ // A verification of this duplicate would raise invalidCount.
+	p.ReceiveBatch(0, &wire.TransferBatch{Slot: slot, Transfers: resent})
+	p.checkSelected(transfers)
+	if usage := *p.candidates.getUsage(quotaKey{0, slot}); usage != (quotaUsage{receivedCount: 4}) {
+		t.Fatalf("usage=%+v, expected receivedCount=4 and invalidCount=0", usage)
+	}
+}
