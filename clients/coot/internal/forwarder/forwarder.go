@@ -88,6 +88,10 @@ type target struct {
 	sentSlot  uint64
 	sentCount int
 	isBackup  bool
+	// isResendDue is set once for the view of resendPosition. resendFrames then replace the first sentCount frames. These belong to Step too.
+	resendPosition types.Position
+	isResendDue    bool
+	resendFrames   []wire.Frame
 }
 
 // New returns a forwarder without connections.
@@ -151,7 +155,7 @@ func (f *Forwarder) Step() time.Duration {
 		wait = min(wait, f.nextFlushAt-elapsed)
 	}
 	for _, receiver := range receivers {
-		receiver.sendOutbox(window.Slot, &f.outbox, len(f.outbox.frames), false)
+		f.sendOutbox(receiver, window.Slot, len(f.outbox.frames), false)
 	}
 	return wait
 }
@@ -167,7 +171,11 @@ func (f *Forwarder) fillOutbox(window pool.ForwardingWindow, transfers []types.S
 }
 
 // sendOutbox sends what the connection lacks of the first frameCount frames.
-func (t *target) sendOutbox(slot uint64, batches *outbox, frameCount int, isBackup bool) {
+func (f *Forwarder) sendOutbox(t *target, slot uint64, frameCount int, isBackup bool) {
+	batches := &f.outbox
+	if t.sentSlot != slot {
+		t.resendFrames = nil
+	}
 	// A backup that becomes a proposer lacks what its form of the batches left out.
 	if t.sentSlot != slot || t.isBackup && !isBackup && batches.isReduced {
 		t.sentCount = 0
@@ -177,6 +185,15 @@ func (t *target) sendOutbox(slot uint64, batches *outbox, frameCount int, isBack
 	if isBackup {
 		frames = batches.listBackupFrames()
 	}
+	if t.isResendDue {
+		t.isResendDue, t.resendFrames, t.sentCount = false, f.buildResendFrames(slot, frames[:frameCount]), frameCount
+	}
+	for ; len(t.resendFrames) > 0; t.resendFrames = t.resendFrames[1:] {
+		if !t.TrySend(t.resendFrames[0]) {
+			return
+		}
+	}
+	t.resendFrames = nil
 	for t.sentCount < frameCount {
 		frame, mergedCount := mergeFrames(frames[t.sentCount:frameCount])
 		if frame.Payload != nil && !t.TrySend(frame) {

@@ -110,17 +110,58 @@ func (f *Forwarder) streamQueues(window pool.ForwardingWindow, remaining time.Du
 	} else if f.outbox.deferredCount > 0 {
 		wait = min(wait, f.nextDeferredAt-now)
 	}
+	f.resetViewChangeTargets(window.Slot - 1)
 	for index, receiver := range receivers {
 		frameCount := f.outbox.releasedCount
 		if index < promptCount {
 			frameCount = len(f.outbox.frames)
 		}
-		receiver.sendOutbox(window.Slot, &f.outbox, frameCount, index >= proposerCount)
+		f.sendOutbox(receiver, window.Slot, frameCount, index >= proposerCount)
 		if receiver.IsClosed() {
 			wait = min(wait, max(0, receiver.openedAt+redialInterval-now))
 		}
 	}
 	return wait
+}
+
+// resetViewChangeTargets marks the outbox as unsent to the route of the head's proposer, once for each view above 0.
+// Those nodes may have dropped the transfers of an orphaned segment that this node never saw (SEGMENT-FORWARD-1.3).
+func (f *Forwarder) resetViewChangeTargets(clockSlot uint64) {
+	head := &f.options.Chain.GetView().Head.Header
+	if head.Position.GetView() == 0 {
+		return
+	}
+	nodes := f.options.Validator.ListGroupNodes(head.GetSlot()+head.Position.GetView(), head.Proposer)
+	if len(nodes) == 0 {
+		nodes = f.findAnyRoute(head.Proposer, clockSlot)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, node := range nodes {
+		if current := f.targets[targetKey{node.PublicKey, string(node.DirectAddress)}]; current != nil && !current.resendPosition.IsInSameView(head.Position) {
+			current.resendPosition, current.isResendDue = head.Position, true
+		}
+	}
+}
+
+// buildResendFrames returns batches with each unincluded transfer of frames once. After a reorg, frames has the orphaned ones twice.
+func (f *Forwarder) buildResendFrames(slot uint64, frames []wire.Frame) []wire.Frame {
+	var transfers []types.SignedTransfer
+	isListed := map[types.SignedTransfer]bool{}
+	for _, frame := range frames {
+		if frame.Payload == nil {
+			continue
+		}
+		batch, _ := types.ViewTransferBatch(frame.Payload) // This node has encoded it.
+		for _, signed := range batch.Transfers {
+			if !isListed[signed] {
+				isListed[signed], transfers = true, append(transfers, signed)
+			}
+		}
+	}
+	var resent outbox
+	resent.addTransfers(slot, f.options.Pool.ListUnincluded(transfers))
+	return resent.frames
 }
 
 // listStreamReceivers returns the connections to the proposer of slot, then up to proposerCount those to the next one, and then those to the backups of slot.

@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -297,6 +298,52 @@ func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 	f.deliverCertificate(f.CertifyBlock(viewChange))
 	f.clock.Set(f.GetSlotStart(3))
 	f.expectForwarded("certified", logs, [5]int{0, 0, 1, 1, 1})
+}
+
+func TestViewChangeProposerGetsTheQueuesAgainOnce(t *testing.T) {
+	for name, isFirstSeenLater := range map[string]bool{"view change": false, "later segment": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newStreamingFixture(t, 16)
+			logs, own := f.addRoutes(), signTransfers(f.NewSender(0), 5)
+			f.submitTransfers(own)
+			f.expectForwarded("before the view change", logs, [5]int{5, 5, 5, 5, 0})
+			parent := f.importInitial(f.Genesis, 1, own[0])
+			body := types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(parent)}, Transfers: own[1:2]}
+			tip, expectedCount := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), body), 4
+			f.ImportBlocks(f.core.chain, tip)
+			if isFirstSeenLater {
+				tip, expectedCount = f.ExtendSegment(tip, own[2]), 2
+				f.ImportBlocks(f.core.chain, tip)
+			}
+			f.expectForwarded("new view", logs, [5]int{0, expectedCount, 0, 0, 0})
+			f.expectForwarded("same head", logs, [5]int{})
+			f.ImportBlocks(f.core.chain, f.ExtendSegment(tip))
+			f.expectForwarded("same view", logs, [5]int{})
+		})
+	}
+}
+
+func TestReceiverAcceptsTheTransfersOfAnOrphanedSegmentAgain(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	transfers := signTransfers(f.NewSender(0), 4)
+	parent := f.importInitial(f.Genesis, 1)
+	expectSelected := func(expected []types.SignedTransfer) {
+		t.Helper()
+		f.core.pool.VerifyCandidates()
+		if actual := f.core.pool.SelectForBlock(new(pool.Selection), f.core.chain.GetView().HeadState, 1, 16, nil).Transfers; !slices.Equal(actual, expected) {
+			t.Fatalf("FORWARD-4: selected=%v, expected %v", actual, expected)
+		}
+	}
+	f.core.pool.AddCandidates(1, &types.TransferBatch{Slot: 2, Transfers: transfers})
+	f.ImportBlocks(f.core.chain, f.ExtendSegment(parent, transfers[:2]...))
+	expectSelected(transfers[2:])
+	f.ImportBlocks(f.core.chain, f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), types.BlockBody{Certificates: []types.Certificate{f.CertifyBlock(parent)}}))
+	expectSelected(nil)
+	f.core.pool.AddCandidates(1, &types.TransferBatch{Slot: 2, Transfers: transfers})
+	if count := f.core.pool.CountSelectable(); count != len(transfers) {
+		t.Errorf("selectable_count=%d, expected 4: a duplicate of a candidate must not be queued for verification", count)
+	}
+	expectSelected(transfers)
 }
 
 func TestFinalityMetricsCountSegmentsAndTransfers(t *testing.T) {

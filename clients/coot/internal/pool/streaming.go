@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
@@ -128,16 +129,37 @@ func (p *Pool) verifyAfterImport(minCount int) (hasVerified bool) {
 // ListContested returns the held transfers in the head if that is a view change without a certificate. Another proposer may still build beside it.
 func (p *Pool) ListContested() (transfers []types.SignedTransfer) {
 	defer p.lockAndFollowHead()()
-	block := p.backlog.viewChange.Load()
-	if block == nil || block.Root != p.view.Head.Root || p.chain.FindCertificate(p.view.Head) != nil {
-		return nil
-	}
-	for _, signed := range block.Body.Transfers {
+	for _, signed := range p.getUncertifiedViewChangeTransfers() {
 		if signed.Transfer.Nonce < p.heldTails[signed.Transfer.GetSender()].nonce {
 			transfers = append(transfers, signed)
 		}
 	}
 	return transfers
+}
+
+// getUncertifiedViewChangeTransfers returns the head's transfers if it is a view change without a certificate. The caller holds mutex.
+func (p *Pool) getUncertifiedViewChangeTransfers() []types.SignedTransfer {
+	block := p.backlog.viewChange.Load()
+	if block == nil || block.Root != p.view.Head.Root || p.chain.FindCertificate(p.view.Head) != nil {
+		return nil
+	}
+	return block.Body.Transfers
+}
+
+// ListUnincluded returns those of transfers that the head does not include, or its parent while the head is a view change without a certificate.
+func (p *Pool) ListUnincluded(transfers []types.SignedTransfer) (kept []types.SignedTransfer) {
+	defer p.lockAndFollowHead()()
+	parentNonces := map[uint64]uint64{}
+	for _, signed := range slices.Backward(p.getUncertifiedViewChangeTransfers()) {
+		parentNonces[signed.Transfer.GetSender()] = signed.Transfer.Nonce
+	}
+	for _, signed := range transfers {
+		sender, nonce := signed.Transfer.GetSender(), signed.Transfer.Nonce
+		if parentNonce, isContested := parentNonces[sender]; isContested && nonce >= parentNonce || !isPassed(p.view.HeadState, sender, nonce) {
+			kept = append(kept, signed)
+		}
+	}
+	return kept
 }
 
 // FindSenderWaitingSince returns a sender whose first queued transfer has continued the head since cutoff, a monotonic time (SEGMENT-OMIT-1).
