@@ -41,6 +41,8 @@ type forwardingService struct {
 	// viewChange is the latest imported view change, and viewChangeTransfers are those of its transfers that were queued here.
 	viewChange          *chain.Entry
 	viewChangeTransfers types.Transfers
+	// resentViewStart is the position of the latest view change for which the plan was restarted.
+	resentViewStart types.Position
 }
 
 // targetInputs has all that decides the forwarding targets, besides the routes.
@@ -212,6 +214,18 @@ func (f *forwardingService) listUncertified() types.Transfers {
 	return nil
 }
 
+// discardPlanAfterViewChange makes nothing count as sent, once for each view above 0 that the head enters at any segment number.
+// The nodes of that view's proposer may have dropped the transfers of a segment that this node never saw (SEGMENT-FORWARD-1.3).
+func (f *forwardingService) discardPlanAfterViewChange() {
+	position := f.node.Chain.chain.GetHead().Header.Position
+	if position.GetView() == 0 {
+		return
+	}
+	if viewStart := types.NewSegmentPosition(position.GetSlot(), position.GetView(), 1); viewStart != f.resentViewStart {
+		f.plan, f.resentViewStart = nil, viewStart
+	}
+}
+
 // streamTransfers implements SEGMENT-FORWARD-1.
 func (f *forwardingService) streamTransfers(targets *forwardingTargets, phase pool.Phase) {
 	n, service, slot := f.node, f.node.Chain, targets.inputs.slot
@@ -219,6 +233,7 @@ func (f *forwardingService) streamTransfers(targets *forwardingTargets, phase po
 		f.scheduleForwarding(delay)
 		return
 	}
+	f.discardPlanAfterViewChange()
 	previous, oldCount := f.plan, 0
 	f.plan = service.pool.StartPlan(f.plan, slot+1, false)
 	if f.plan == previous {

@@ -97,6 +97,56 @@ func TestOrphanedTransferIsForwardedAgainInTheSameSlot(t *testing.T) {
 	}
 }
 
+// SEGMENT-FORWARD-1.3 without a reorg. With segmentCount=2 the view change itself is never the published head.
+func TestQueuesAreForwardedAgainOnceForEachViewChange(t *testing.T) {
+	for _, segmentCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f, recorder := newStreamingFixture(t, 100), &planRecorder{sentCounts: map[types.SenderNonce]int{}}
+			f.Forwarder = recorder
+			route := f.builder.SignRoute(wire.RouteNode{PublicKey: types.EdKey{1}})
+			f.Chain.withLock(func() { f.forwarding.keepRoute(route) })
+			f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
+			expectSentCounts := func(description string, expected int) {
+				t.Helper()
+				delay := streamingBatchInterval
+				if header := &f.builder.Block.Header; header.Proposer != route.Route.GroupID { // SEGMENT-FORWARD-1.4
+					if header.Position.GetView() == 1 {
+						t.Fatalf("group_id=%d of the route is not the proposer=%d of view 1", route.Route.GroupID, header.Proposer)
+					}
+					delay = f.getSegmentInterval() / 2
+				}
+				time.Sleep(delay)
+				synctest.Wait()
+				f.Chain.withLock(func() {
+					for nonce := range uint64(2) {
+						if count := recorder.sentCounts[types.SenderNonce{Sender: 1, Nonce: nonce}]; count != expected {
+							t.Errorf("segment_count=%d, nonce=%d, %s: sent_count=%d, expected %d", segmentCount, nonce, description, count, expected)
+						}
+					}
+				})
+			}
+			f.submitTransfers(t, 1, 1)
+			expectSentCounts("in view 0", 1)
+			for view := uint64(1); view <= 2; view++ {
+				segments := []*types.SignedBlock{
+					f.builder.ExtendAt(types.NewSegmentPosition(1, view, 1), state.Candidates{Certificates: f.builder.CertifyBlock()}, nil),
+				}
+				for len(segments) < segmentCount {
+					segments = append(segments, f.builder.ExtendSlot(nil))
+				}
+				f.Chain.withLockAndPublish(func() {
+					for _, segment := range segments {
+						testchain.Check(t, f.Chain.importBlock(segment))
+					}
+				})
+				expectSentCounts("after a view change", int(view)+1)
+				testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
+				expectSentCounts("after another segment of that view", int(view)+1)
+			}
+		})
+	}
+}
+
 type configuredPeerPorts struct{ servingPorts }
 
 func (configuredPeerPorts) HasBootNodes() bool { return true }

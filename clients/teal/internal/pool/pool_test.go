@@ -241,6 +241,26 @@ func TestCandidatesKeepFewCompetitorsAndAnyArrivalOrder(t *testing.T) {
 	}
 }
 
+func TestCandidatesOfAnOrphanedBlockAreAcceptedAgainWithoutTheirDuplicates(t *testing.T) {
+	f := newFixture(t, 100)
+	transfers := f.genesis.SignSequence(f.random, 1, 1, 1, 1)
+	f.addCandidates(transfers)
+	f.includeTransfers(pickTransfers(transfers, 0, 1), true)
+	f.includeTransfers(nil, false)
+	fresh := f.FilterForwarded(slices.Clone(transfers), 1, transfers.Len())
+	if !slices.Equal(fresh, pickTransfers(transfers, 0, 1)) {
+		t.Fatalf("%d transfers remain to be verified, expected those with nonces 0 and 1", fresh.Len())
+	}
+	f.addCandidates(fresh)
+	var nonces []uint64
+	for _, entry := range f.candidates[1].entries {
+		nonces = append(nonces, entry.transfer.GetNonce())
+	}
+	if expected := []uint64{0, 1, 2, 3}; !slices.Equal(nonces, expected) {
+		t.Errorf("nonces=%d, expected %d", nonces, expected)
+	}
+}
+
 func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	f := newFixture(t, 100)
 	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 0, 0, 0, 0, 0, 0, 0, 4), strings.TrimSpace(strings.Repeat("pending ", 9)))
