@@ -15,14 +15,15 @@
 | One late certificate | R was the longest of four rounds, so backups skipped their turns just after a loss | The second longest, and half of the bound at a slot's start | View changes at 0.7 to 0.9 s into a burst's slot, from 1.5 to 3.0 s |
 | A push that was cut | A pushed segment is not gossiped, and only its builder fell back to gossip. With that one cut off, 14 of 34 nodes lacked the segment for over 1.1 s, a backup split the votes, and the slot was lost. On 600 nodes 73 survivors had it | Every holder announces a segment that gets no certificate (SEGMENT-STATUS-2) | With the next row, 29 flaps on 48 nodes: p99 4.95 and 3.43 s, then 2.20, 1.36 and 2.04; slowest 7.9, then 3.2 s |
 | A failed forwarding connection | It was dialled again after 1 to 2 s, and transfers missed 7 segments | After at most two intervals | |
-| A segment that was signed too late | A slow proposer signed 141 ms before its slot's end, and got 28 of 600 votes. The next builder waited 500 ms for that certificate | Sign only while over a round trip of the time for votes remains | Not measured alone; computed 0.5 s for that slot's last transfers |
+| A segment that was signed too late | A slow proposer signed 141 ms before its slot's end, and got 28 of 600 votes. The next builder waited 500 ms for that certificate | Sign only while over `min(R / 2, 2.5 * D)` of the time for votes remains. One round trip was too little in a burst, where segments signed at 5.71 and 5.74 s got 354 and 376 of the 400 votes needed | Not measured alone; computed 0.5 s for that slot's last transfers |
+| Transfers that only the backup had seen in a segment | A lost proposer's segment reached 35 survivors, one of them the backup's builder, which dropped its transfers. The senders saw no reorg, so 6,000 transfers missed the backup's whole slot: 6.7 s | Everything is sent again to the proposer of a view change | Only in each client's unit test |
 | Orphaned transfers | heron counted them as sent, so 965 missed a backup's whole slot on 600 nodes (inferred from a unit test) | They are sent again | Not measured |
 
 ## Options that lost
 
 Only the first was built.
 
-- **Half of a block round as the margin for a late segment** (`4a7f6e11`). That round grows in an overload, where the margin then cost a slot its last segment. On 600 nodes on one machine, alternately with the commit before, the p99 was 2.19, 3.73 and 2.78 s against 3.01, 2.25 and 2.36, and at four times the load 19.6, 22.5 and 11.3 s against 21.4, 6.5 and 7.8. The host's contention explains part of that. A round trip is 0 there.
+- **Half of a block round as the margin for a late segment** (`4a7f6e11`). That round grows in an overload, where the margin then cost a slot its last segment. On 600 nodes on one machine, alternately with the commit before, the p99 was 2.19, 3.73 and 2.78 s against 3.01, 2.25 and 2.36, and at four times the load 19.6, 22.5 and 11.3 s against 21.4, 6.5 and 7.8. The host's contention explains part of that. The margin is now limited to 2.5 round trips, which is 0 there.
 - **Shorter turns.** Signers may not vote for two branches of one slot (P3), so two backups that publish together cost the rest of the slot. With 30% of the stake lost, a split of 3.3% suffices. A view change needs about 250 ms to reach the next backup, whose timer differs by up to 100 ms. Turns of 375 ms would leave under 100 ms to gain at most 375.
 - **Not waiting for a proposer that recent certificates lack.** A certificate stops at a quorum, so a working but distant group is missing from all of them, and would lose each of its slots.
 - **A larger view change.** Its 1,024 transfers cost a burst one more round of 0.6 s. But a copy of 4,096 takes 310 to 600 ms on a link that has carried none, and a turn has 562.

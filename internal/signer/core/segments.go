@@ -176,10 +176,12 @@ func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
 	return c.getSlotEndMs(position) - c.schedule.scaleDuration(voteMarginMs)
 }
 
-// canReachVoters reports whether a segment that is signed now can arrive before its vote deadline.
-// A push crosses the network up to twice: to a member, and to its other nodes (SEGMENT-PROPOSE-1).
+// canReachVoters reports whether a segment that is signed now can arrive before its vote deadline, which takes about
+// half of a proposer's block round. Only the part that the links explain counts: in an overload, a slot without its
+// last segment makes the next initial one larger still (SEGMENT-PROPOSE-1).
 func (c *Core) canReachVoters(position types.Position) bool {
-	return c.now.MonotonicMs+c.schedule.roundTripMs < c.getVoteDeadlineMs(position)
+	spreadMs := c.getBlockRoundMs() / 2
+	return c.now.MonotonicMs+spreadMs-c.getBusyMs(spreadMs) < c.getVoteDeadlineMs(position)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.

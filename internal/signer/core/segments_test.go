@@ -258,13 +258,15 @@ func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 }
 
 func TestSegmentThatCannotReachTheVotersIsNotSigned(t *testing.T) {
-	const deadlineMs = testSlotMs - voteMarginMs - testRoundTripMs
-	for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
-		h := newStreamingHarness(t, testRoundMs, streamingSlot)
-		h.finalizeBlock(h.extendHeadAt(0, 1))
-		h.advanceTo(streamingSlot, offsetMs)
-		h.answerRequest(0, h.extendHeadAt(0, 2))
-		h.requireSigned(h.extendHeadAt(0, 2), expected)
+	for roundMs, spreadMs := range map[int64]int64{testRoundMs: testRoundMs / 2, 4 * testRoundMs: 5 * testRoundTripMs / 2} {
+		deadlineMs := testSlotMs - voteMarginMs - spreadMs
+		for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
+			h := newStreamingHarness(t, roundMs, streamingSlot)
+			h.finalizeBlock(h.extendHeadAt(0, 1))
+			h.advanceTo(streamingSlot, offsetMs)
+			h.answerRequest(0, h.extendHeadAt(0, 2))
+			h.requireSigned(h.extendHeadAt(0, 2), expected)
+		}
 	}
 }
 
