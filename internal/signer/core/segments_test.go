@@ -258,10 +258,12 @@ func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 }
 
 func TestSegmentThatCannotReachTheVotersIsNotSigned(t *testing.T) {
-	for roundMs, spreadMs := range map[int64]int64{testRoundMs: testRoundMs / 2, 4 * testRoundMs: 5 * testRoundTripMs / 2} {
+	for roundTripMs, spreadMs := range map[uint64]int64{testRoundTripMs: testRoundMs / 2, 4: 10, 0: 0} {
 		deadlineMs := testSlotMs - voteMarginMs - spreadMs
 		for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
-			h := newStreamingHarness(t, roundMs, streamingSlot)
+			h := newStreamingHarness(t, testRoundMs, streamingSlot)
+			h.status.RoundTripMs = roundTripMs
+			h.sendToAll(&h.status)
 			h.finalizeBlock(h.extendHeadAt(0, 1))
 			h.advanceTo(streamingSlot, offsetMs)
 			h.answerRequest(0, h.extendHeadAt(0, 2))
