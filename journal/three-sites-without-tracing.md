@@ -7,3 +7,33 @@ The runs in [where-the-time-goes.md](where-the-time-goes.md) had traced programs
 3. Do 120 nodes meet 2 s at 10,000 transfers a second three times?
 
 **The method,** fixed before the runs. Other machines had stolen over half of some hosts' CPU time. So before each deployment every machine's cores are loaded for 8 s, and those that lose over 20% are replaced once, at most the five worst. No slot or run is dropped afterwards.
+
+None had to be replaced: the worst lost 14%. **That load predicts little,** since hosts then lost up to 48% during a run. The network is that of [segments-in-three-sites.md](segments-in-three-sites.md), with the shipped sysctl; all hosts were AMD EPYC with AVX-512. One deployment ran `all-targets.yaml`, `steady.yaml` twice, `three-bursts.yaml` and `payments-during-file.yaml` twice. Each loss began in the first 0.5 s of a slot and lasted 62 s. Timelines come from the signers' and nodes' logs.
+
+## At `134991f6`
+
+Every promise held, and all 4.9 million transfers settled.
+
+| Times in s | Target | p50 | p99 | Slowest | Stolen, %: mean (worst host) |
+|---|---|---|---|---|---|
+| Steady, 33 slots | 1 | 0.59, 0.57, 0.58 | 0.93, 0.86, 0.85 | 2.4, 1.6, 2.2 | 9 (33), 7 (30), 7 (34) |
+| A 10x burst of 5 slots | 2 | 0.82, 0.83, 0.90 | 1.47, 1.32, **2.04** | 2.3, 2.1, 2.9 | 4 (15), 6 (24), 6 (38) |
+| Others during the file | 2 | 1.02, 1.04, 1.04 | **2.05**, 1.77, **2.05** | 2.4, 2.0, 2.4 | 6 (28), 7 (29), 9 (29) |
+| The minute from a loss | 3 | 0.64, 0.65, 0.63 | 1.70, 2.08, 1.26 | 2.1, 2.6, 1.9 | 6 (44), 5 (40), 5 (38) |
+| The same in a burst | 4, median | 0.88, 0.94, 1.61 | 2.99, **6.72, 5.51** | 3.5, 7.9, 6.2 | 3 (16), 6 (36), 8 (35) |
+| Steady with an MTU of 1,500 | 1 | 0.79 | **1.34** | 2.4 | 14 (48) |
+| 10,000/s on 120 nodes | 2 | 0.70, 0.72, 0.74 | 1.65, 1.57, **2.12** | 2.1, 2.3, 3.2 | 7 (22), 6 (20), 5 (24) |
+
+The steady runs' `fast_certificate_share` was 0.988, 0.992 and 0.988, against 0.99. Transfers that were due just before the second loss in a burst took up to 8.3 s.
+
+**6.72 s: the backup's builder had dropped the transfers.** The lost proposer's initial segment reached 35 survivors, and one of them was that builder. Its head passed those nonces, so it dropped the candidates (FORWARD-4), and then reorganized to its own view change. A sender that never saw the lost segment had no reorg, and still counted them as sent. They and their accounts' later transfers missed all 12 segments of that slot. The five banks whose node logged the reorg had no late transfer; the other 35, on all three clients, all had some. We had blamed heron for an earlier loss of 8.05 s, and had assumed that a sender sees every reorg that its receiver does. Now a view change clears what counts as sent to its proposer (SEGMENT-FORWARD-1).
+
+**5.51 s: two lost proposers in a row.** The first slot's first backup was lost too, and the second signed after 1.6 s. In the next slot the same signer missed its first turn at 0.98 s and signed at 2.79 s, presumably because a backlog of 8,656 had lengthened its R and T. Then 12,185 transfers took 1.5 s.
+
+**A last segment without a quorum** decided the burst's 2.04 s and the slowest transfers of the first two runs at 10,000/s. The next builder waits 500 ms for its certificate. On 120 nodes, all 17 segments signed from 5.55 to 5.80 s into their slot had a quorum, and none of the six later ones. On 600, two in bursts failed at 5.71 and 5.74 s. The signer's margin is now larger (SEGMENT-PROPOSE-1).
+
+**The file** makes segments of 3,600 transfers, so others meet [a burst's gap at the slot's end](where-the-time-goes.md#cut-pushes-and-orphaned-transfers). In the first run a proposer also stopped after four segments, for an unknown reason.
+
+**The third run at 10,000/s** was slowest for the busy sender, whose acknowledgements took 2 s in one slot. The one machine of all 40 banks had 30% of its time stolen then; we did not establish that as the cause.
+
+**With ordinary packets** a segment was final 540 ms after its signature, against 355. The hosts were also more contended, so one run does not separate the two.
