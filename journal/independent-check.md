@@ -149,3 +149,89 @@ Read, and left as they are:
 | The fuzzer's generator gets 800 cases instead of 300 | Comparable: twice the kinds, and 13 required situations instead of 5 |
 | The conformance test builds the programs instead of skipping | Stricter |
 | 43 test functions are gone | Judged mostly by name: they were renamed, or tested removed code such as vote gossip and stream wrappers |
+
+## Protocol version 3
+
+A third check, model-labelled, by a model that wrote none of the code. It recorded what clients sent and got back while processes failed under load, and tested each record offline. Its checker imports nothing of the project: it decodes the blocks and replays the ledger, the window of references included, from the specification. The recorder and that checker were scripts for this check, and are not in the repository. The power-loss test is, in `tests/promises`.
+
+Each run had 12 nodes and signers of four members, all three clients, four gateways and an archive export. The clients were banks on the node API, the SDK's outbox, the commands, the gateways' callers and an event stream of each node. Nodes, signers, gateways and the export were killed, paused, cut off and restarted at random times within a slot, and many faults were aimed at the head's proposer. Some nodes and signers, and the gateways, also lost their data or got an old copy. Commands were killed too, and their outboxes deleted or restored.
+
+### The promises
+
+| Promise | What the record must show |
+|---|---|
+| P1 | Each block that anyone called finalized, and each for which a quorum signed, is on one chain. No node's finalized position falls unless its disk was lost |
+| P2 | Each finalized header, event and checkpoint has that chain's state root |
+| P3 | One signature of each kind for a position. A signer's blocks in a slot form one chain, and so do its votes |
+| P4 | A node's first head after a start or a pause is within two slots of the finalized block |
+| P5 | A quorum had signed before any answer said "finalized" |
+| One final result; an acknowledged transfer is kept | Each status equals the replay and stays final. The transfer is finalized, also if its bank never resends it |
+| A UETR is paid once | One deciding transfer, also when two gateways and two outboxes send it from four accounts at once, or repeat it later. Only a sender with other terms gets a conflict |
+| A gateway's 200, 404 and matches; exit statuses; time limits; a file's order | Each agrees with the chain |
+| A slot is never given in part (API-ID-2) | A slot is labelled finalized only when it is closed, and with all of its segments |
+| Feeds and `/v1/incoming` omit nothing | Each page equals the replay, from cursors inside a slot or a block, at any node, and after a kill |
+| Statements, balances and receipts | Each equals the replay, also for a period that ends in the present slot |
+| Events | Finalized positions rise, and `chain_reorg` precedes exactly the heads that do not descend from the last |
+| Pruning and the archive | History is served or refused with 410, never skipped, and kept for its period. The archive's files equal the chain, and pass `verify` and `audit` |
+| Recovery | No process exits by itself. After the faults every node finalizes, and every bank has its results |
+
+Eighteen errors were planted in a copy of a record, one at a time: a second payment, a lost transfer, a forked slot, a missing segment, a missing feed item and so on. The checker found each.
+
+### The runs
+
+Each ran once, for 150 to 420 s of faults, on a busy machine. Default epochs would have pruned nothing in that time, so five runs have slots of 2 or 3 s and epochs of 2 or 4 slots. The segment interval was always the default. At `134991f6`:
+
+| Run | Slot | Faults | Segments | Transfers | Violations |
+|---|---|---|---|---|---|
+| Default settings, and a change of the validator set | 6 s | 88 | 730 | 108,383 | 0 |
+| Frequent faults; most banks have only their own nodes, which prune, and the archive | 3 s | 67 | 306 | 62,892 | 0 |
+| The same banks, and half of the stake cut off for 20 slots at a time | 2 s | 45 | 235 | 82,468 | 0 |
+| A dishonest member, clock steps and a member's key rotation | 3 s | 57 | 455 | 86,194 | 0 |
+| Two outboxes import the same 10,000 UETRs from different accounts, five times | 3 s | 23 | 289 | 90,673 | 0 |
+| Power loss, with default settings | 6 s | 44 | 415 | 77,569 | 0 |
+| Power loss, also during pruning and checkpoint syncs | 3 s | 68 | 404 | 86,756 | 0 |
+
+Together they made 5.9 million comparisons, and had 76 view changes and 320 shutdowns of a file system. Of 127,082 UETRs, 52,257 were given to several accounts. The ledger ignored 6,842 of the outboxes' transfers as `unchecked`, and no UETR was decided twice.
+
+| Other check at `134991f6` | Result |
+|---|---|
+| The power-loss test with seed 100: 15 losses of a member and 15 of the network | Passed: 468 shutdowns, 685 finalized segments, 88,455 acknowledged transfers, 5,557 accepted payments and 15,123 signatures |
+| `make test-gateway-faults SEED=100` | Passed, with 11,506 messages |
+| The reproductions of bugs 105, 722, 786, 801, 860, 870, 901, 902, 903, 907, 908, 909 and 911 | None shows its bug |
+
+The clients then changed how they forward transfers after a view change, so the check was repeated at `9ccce300`, with new seeds and 90 to 150 s of faults in each run:
+
+| Check at `9ccce300` | Result |
+|---|---|
+| The runs above, except power loss with default settings | No violation: 184 faults, 23 view changes, 69 shutdowns, 1,329 segments, 262,143 transfers and 3.0 million comparisons |
+| The power-loss test with seed 300: 8 losses of a member and 8 of the network | Passed: 250 shutdowns, 366 finalized segments, 44,679 acknowledged transfers and 2,718 accepted payments |
+| `make test-gateway-faults SEED=300` | Passed, with 10,273 messages |
+| The reproductions of bugs, and the planted errors | Not repeated |
+
+### The power-loss test
+
+It uses slots of 1 s with up to 8 segments. Each store has its own file system, because on a shared one any process's fsync commits the others' directory entries. Two recoveries would hide a lost write, so the test bypasses them. A signer's fence covers a lost record, so the exported record is compared with the signature log. Peers would refill a store, so after a loss of the whole network each node first starts alone.
+
+A file that is written without fsync before each shutdown was lost every time. With fsync made a no-op in the signers, the test failed on their records. With the same in the nodes, it failed because teal refused its damaged store.
+
+### Findings
+
+Eight earlier runs at `3dc5b86d` had 462 faults and 524,748 transfers. They found no lost or repeated payment and no wrong answer, and raised five alarms:
+
+| Alarm | Judgement |
+|---|---|
+| coot and teal pruned a block 10.3 slots after its finality, with a retention of 12 | **The manual was wrong.** NODE-STORE-5 counts a proof in the epoch of its block, also if its votes were signed in a later one, so up to one epoch is missing. The manual now says so, and the checker allows it only for such a proof |
+| heron accepted a cursor with an impossible index, at the position just before its oldest block | Harmless: the page skipped nothing. API-FEED-1 does not say whether that position is in the node's history. The checker now leaves it out |
+| teal answered a feed request with 429 while it was being paused | Allowed by API-LIMIT-2, and now by the checker during a pause |
+| heron called a cursor one of the future while its clock was an hour behind | Required by API-FEED-1, and now allowed during a clock step |
+| teal exited on a write error | Right: the recorder had shut its disk down before the process stopped |
+
+With a load average above 300 on 32 cores, one network needed 20 slots after its last fault until every node had finalized a new block. That is bug 403. The reproductions of 860, 870, 901 and 902 failed in their set-up under that load, and passed without it.
+
+### Not covered
+
+- More than 12 nodes, delays between sites, TLS and tokens, and instant payments, except through `make test-gateway-faults`.
+- An upgrade during faults, blocked accounts, suspended members, and an archive that is read over HTTP.
+- Pruning with the default 32-slot epochs, and full slots: the machine allowed 2 to 8 segments a slot on average.
+- The checker verifies no signature and computes no state root. `audit` did both for each chain, with the project's reference.
+- A shutdown discards what the kernel has not written. It does not tear a sector or reorder a disk's own cache. The recorded power-loss runs kept their images in memory, where an fsync is nearly instant.
