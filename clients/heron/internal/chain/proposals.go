@@ -79,8 +79,9 @@ func (p *Proposals) FindParent(slot uint64) *store.Entry {
 		if certified == nil {
 			continue
 		}
-		if view.Head.Header.GetSlot() == certified.Header.GetSlot() && p.Store.IsCanonical(certified.Root, certified.Header.Position) {
-			return view.Head // It is the certified block, or a later segment whose certificate may be on its way.
+		isOtherSegment := view.Head.Root != certified.Root && view.Head.Header.GetSlot() == certified.Header.GetSlot()
+		if isOtherSegment && p.Store.IsCanonical(certified.Root, certified.Header.Position) {
+			break // The head is a later segment that descends from certified, so item 2 or 3 of FC-BUILD-1 applies.
 		}
 		return certified
 	}
