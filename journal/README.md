@@ -34,4 +34,4 @@ Read these first, in this order.
 | teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md), [epoch writes](teal-epoch-writes.md), [segments](teal-segments.md) |
 | Banks and operators | [Outbox](outbox.md), [its file](outbox-store.md), [its delivery loop](outbox-delivery.md), [node failover](node-failover.md), [proved feed](proved-feed.md), [recent proofs](recent-proofs.md), [an hour's load](soak.md), [commands at scale](bank-commands-at-scale.md), [gateway](gateway.md), [instant payments](instant-payments.md), [its peers](gateway-peers.md), [its balances](gateway-balances.md), [its policy and configuration](gateway-policy.md), [payment files](payment-files.md), [dashboard](dashboard.md), [monitoring](monitoring.md), [credentials and drafts](credentials-and-drafts.md), [devnet processes](devnet-processes.md), [review of the tools](operator-review.md) |
 | Testing | [Vectors](reference-vectors.md), [oracles for version 2](version-2-oracles.md), [conformance](conformance.md), [differential fuzzing](differential-fuzzing.md), [simulation](simulation.md), [scenario runner](scenario-runner.md), [history checker](history-checker.md), [fault campaigns](fault-campaigns.md), [independent check](independent-check.md) |
-| Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [of 0.2.0 and 0.3.0](figures-0.2.0.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [the same in version 1](overload-version-1.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [the archive](archive.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |
+| Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [of 0.2.0 and 0.3.0](figures-0.2.0.md), [of 0.4.0's development](figures-0.4.0-development.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [the same in version 1](overload-version-1.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [the archive](archive.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |

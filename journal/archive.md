@@ -2,7 +2,7 @@
 
 **The problem.** A node keeps 145 bytes a transfer, 1.6 TB a year at the standard load, and banks must keep five years. `retain-epochs` bounded the disk but lost the history: on a devnet with pruning nodes, a new gateway answered 410 to its first payment, and no receipt, audit or old statement worked. One account's statement also downloaded every block of its period, so a member with 1,667 accounts did that 1,667 times.
 
-Figures are from [the benchmark](../docs/benchmarks.md#the-archive) unless they say otherwise. The alternatives were judged by calculation, and not built.
+Figures are from [the benchmark](figures-0.4.0-development.md#the-archive) unless they say otherwise. The alternatives were judged by calculation, and not built.
 
 ## Where readers meet the archive
 

@@ -82,7 +82,7 @@ All of this stops in a backlog or a backoff. It costs one event stream, and one 
 
 ## On real nodes
 
-`bin/bench --suites failover --clients mixed` ran once with the banks' programs of `48c12dc2`, between the two runs of [the current figures](../docs/benchmarks.md#one-bank). So the gain is clear only for a pause. The changes were not timed one by one.
+`bin/bench --suites failover --clients mixed` ran once with the banks' programs of `48c12dc2`, between the two runs of [the later figures](figures-0.4.0-development.md#one-bank). So the gain is clear only for a pause. The changes were not timed one by one.
 
 | p99 in s: SDK, gateway, `transfer send` | Before |
 |---|---|

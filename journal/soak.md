@@ -1,6 +1,6 @@
 # An hour at 10,000 transfers a second
 
-**Question.** Are latency, memory and disks flat on pruning nodes with 10 million accounts? [The figures](../docs/benchmarks.md#an-hour-at-10000-transfers-a-second) say yes for the nodes, and no for the banks as they were run.
+**Question.** Are latency, memory and disks flat on pruning nodes with 10 million accounts? [The figures](figures-0.4.0-development.md#an-hour-at-10000-transfers-a-second) say yes for the nodes, and no for the banks as they were run.
 
 **Wrong guess.** That two cores suffice for 40 banks, because a trial used 1.06. The hour used 1.2 to 1.6, and the host took 10 to 20% of both cores. In bursts nothing was idle.
 
