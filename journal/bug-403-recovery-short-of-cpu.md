@@ -10,6 +10,10 @@
 
 A copy of the hour's stall with 15 nodes, 9 joiners, 1 s slots and 190 stalled slots met its limits on joins (12 s), repeated syncs and resuming, on eight cores. Its backlog took 71 s, in that collapse.
 
+The hour's stall itself, at `134991f6` with its files on tmpfs, resumed 0.6 slots after the partition, and its backlog was final in 42 s. No joiner returned to syncing. The 48 nodes of the minority synced for about 25 slots, on 24 cores. Three joiners at the stall's end took 23 to 31 s. The 50 in its middle took 102 to 159 s against 60, on 12 cores that also ran the network. Each imports 300 unfinalized blocks and verifies their 600,000 transfers.
+
+At full size on 12 cores, which were 94% busy, `stall-short.yaml` left 77,798 of 599,586 results missing at its deadline, and `independent/parts-crashes.yaml` had a block share of 0.38 against 0.9.
+
 ## coot
 
 Not fixed. With six coot nodes on one core of a busy machine, the script still fails: 20 slots at 1,500 transfers a second and 42 at 4,000, against 16. In both runs the minority node whose log was read returned to syncing within about 3 slots of the partition's end. It spent the rest importing the majority's blocks, with steady progress.

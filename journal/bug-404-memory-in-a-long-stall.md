@@ -16,6 +16,8 @@ With cores of their own, at b4281fdc, `stall-one-hour.yaml` had 1.12 and `stall-
 
 With segments, [a shortened copy](bug-403-recovery-short-of-cpu.md) of the hour's stall had 1.12 (heron), 1.48 (coot) and 1.24 (teal) during the partition, and 1.36, 1.70 and 1.61 with its end, in one run. The highest peak was 105 MiB. In [a smaller copy](bug-861-backlog-unread-at-deadline.md) of `stall-flat-memory.yaml`, heron had 1.12, coot 1.23 and teal 1.41, and from the stall's 600th slot 1.02, 1.05 and 1.25. That run preceded the shrinking of teal's record of submission times.
 
+The hour's stall itself, at `134991f6`, had 1.25 (heron), 1.38 (coot) and 1.46 (teal) during the partition, and 1.37, 1.51 and 1.46 with its end. The highest peak was 114 MiB. That machine had CPU time to spare except during the joins, so overload is not the only cause. The live heaps' peaks rose by 18 to 36 MiB, which fits the full blocks that coot's section describes.
+
 **Test.** `make test-known-bugs BUG=404`.
 
 ## coot
