@@ -139,6 +139,15 @@ func addSegmentProposalCases(s *suite) {
 		s.expectProposal(2, changed, encodePosition(changed))
 		s.expectProposal(3, third, 0)
 	})
+	n.addScript("proposal/highest_certificate_of_the_same_slot", 2, rules, func(s script) {
+		certified := n.Extend(first, 2, body{})
+		s.importChain(certified)
+		s.addQuorum(certified, false)
+		s.importChain(third)
+		s.expectHead(third)
+		// The highest certificate is stranded and due, and its block cannot be a parent in its own slot.
+		s.expectProperty("proposal", s.run.Propose(2), "none")
+	})
 	n.addScript("proposal/cache_expires_by_slot", 1, rules, func(s script) {
 		s.addQuorum(second, false)
 		s.setSlot(34)
