@@ -37,3 +37,26 @@ The steady runs' `fast_certificate_share` was 0.988, 0.992 and 0.988, against 0.
 **The third run at 10,000/s** was slowest for the busy sender, whose acknowledgements took 2 s in one slot. The one machine of all 40 banks had 30% of its time stolen then; we did not establish that as the cause.
 
 **With ordinary packets** a segment was final 540 ms after its signature, against 355. The hosts were also more contended, so one run does not separate the two.
+
+## At `9ccce300`, on slower hosts
+
+**The question:** what do those two changes gain? The same recordings ran on new hosts, followed by three more losses in a burst with the same timing. **Every row was worse, so the run does not answer it.**
+
+| Times in s | Target | p50 | p99 | Slowest | Stolen, %: mean (worst host) |
+|---|---|---|---|---|---|
+| Steady, 33 slots | 1 | 0.68, 0.84, 0.86 | **1.05, 1.44, 1.45** | 1.7, 3.2, 2.4 | 11 (33), 14 (46), 16 (47) |
+| A 10x burst of 5 slots | 2 | 1.62, 1.46, 1.44 | **2.91, 2.99, 2.83** | 3.8, 3.9, 3.9 | 13 (37), 11 (37), 10 (33) |
+| Others during the file | 2 | 1.35, 1.72, 1.47 | **2.50, 3.83, 2.35** | 3.0, 7.3, 3.9 | 12 (37), 12 (42), 13 (39) |
+| The minute from a loss | 3 | 0.88, 0.79, 0.86 | 1.53, **6.83**, 2.34 | 2.0, 7.4, 2.7 | 16 (54), 12 (51), 13 (51) |
+| The same in a burst | 4, median | 3.46, 1.75, 1.90 | **9.57, 4.63, 4.12** | 12.4, 5.3, 4.5 | 9 (43), 7 (33), 11 (51) |
+| Three more | 4, median | 3.21, 2.37, 1.87 | **7.90, 5.67, 4.02** | 8.9, 9.9, 5.6 | 12 (44), 10 (42), 12 (40) |
+
+**The hosts are the probable cause, but the commits did not alternate.** 12% of the CPU time was stolen, against 7%. In the first 33 slots the median host also needed more CPU time for programs that had not changed: 14% for our sampler of its counters and 10% for its tunnels. The signers needed 17% more, and the three clients 23 to 28%. A burst's cycle was 700 to 900 ms instead of 370 to 450, mostly from the signature to the votes. Longer cycles make larger segments, so with 15 nodes on four cores, a quarter less speed doubles a burst's p99.
+
+**6.83 s: a cut push still splits the votes.** The proposer signed its second segment as its site was lost, and 43 survivors voted for it. The backup signed 1.1 s later and got the other 377 votes, so the rest of the slot finalized nothing. We had expected SEGMENT-STATUS-2 to spread that segment in time. Without a trace we do not know why it did not.
+
+**9.57 s: two backups collided.** The first backup's backlog was signed at 3.28 s, and its median vote came a second later. The second backup signed at 4.05 s and took 21 votes, which left 399 of the 400 needed. The next slot's second segment then also missed its quorum.
+
+**7.90 s:** a proposer and two backups were lost, and the backlog needed 2.7 s for its votes.
+
+In the 17 slots with a view change, no more than 47 of the transfers that were due within 0.5 s of the slot's start missed that slot. We do not know whether any of them had the race that the first change removes.

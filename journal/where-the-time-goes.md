@@ -144,7 +144,7 @@ At `e1ba8dd5` the p99 was 4.53, 3.54 and 8.33 s, on the most contended hosts so 
 
 **The question:** with that repetition, what are the figures for the steady load, three losses with and without a burst, and the file?
 
-At `f7eb2058`, with 10% of the CPU time stolen (58% on one host). Every promise held and all 821,094 transfers settled. [docs/benchmarks.md](../docs/benchmarks.md) has the figures against their targets. The steady load's 33 slots, to compare with the first tables:
+At `f7eb2058`, with 10% of the CPU time stolen (58% on one host). Every promise held and all 821,094 transfers settled. The p99 was 1.25 s for the steady load, 2.03, 1.80 and 1.89 s beside the file, and 1.26, 2.02 and 1.66 s after a loss. The steady load's 33 slots, to compare with the first tables:
 
 | ms | Measured | Limit | Ratio |
 |---|---|---|---|
@@ -211,7 +211,9 @@ We had expected the first to work, until we ran the model.
 
 ## What stands in the way
 
+[three-sites-without-tracing.md](three-sites-without-tracing.md) has the later runs.
+
 - **Crossings.** A segment is final 345 ms after its signature, against 125. Each round waits about 75 ms for the member's own votes from other sites.
 - **One slow proposer** in 33 slots decides the p99.
 - **A split vote** costs the rest of a slot, since after a site's loss a quorum needs 95% of the survivors.
-- **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only one earlier run had that MTU.
+- **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only the steady load has run with that MTU.
