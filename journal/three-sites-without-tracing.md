@@ -60,3 +60,7 @@ The steady runs' `fast_certificate_share` was 0.988, 0.992 and 0.988, against 0.
 **7.90 s:** a proposer and two backups were lost, and the backlog needed 2.7 s for its votes.
 
 In the 17 slots with a view change, no more than 47 of the transfers that were due within 0.5 s of the slot's start missed that slot. We do not know whether any of them had the race that the first change removes.
+
+## Hosts or code
+
+**The question:** on one set of hosts, is `9ccce300` slower than `134991f6`?
