@@ -40,7 +40,7 @@ The steady runs' `fast_certificate_share` was 0.988, 0.992 and 0.988, against 0.
 
 ## At `9ccce300`, on slower hosts
 
-**The question:** what do those two changes gain? The same recordings ran on new hosts, followed by three more losses in a burst with the same timing. **Every row was worse, so the run does not answer it.**
+**The question:** what do those two changes gain? The same recordings ran on new hosts, followed by three more losses in a burst with the same timing. Every promise held, and all 1.66 million transfers settled. **Every row was worse, so the run does not answer it.**
 
 | Times in s | Target | p50 | p99 | Slowest | Stolen, %: mean (worst host) |
 |---|---|---|---|---|---|
@@ -51,7 +51,7 @@ The steady runs' `fast_certificate_share` was 0.988, 0.992 and 0.988, against 0.
 | The same in a burst | 4, median | 3.46, 1.75, 1.90 | **9.57, 4.63, 4.12** | 12.4, 5.3, 4.5 | 9 (43), 7 (33), 11 (51) |
 | Three more | 4, median | 3.21, 2.37, 1.87 | **7.90, 5.67, 4.02** | 8.9, 9.9, 5.6 | 12 (44), 10 (42), 12 (40) |
 
-**The hosts are the probable cause, but the commits did not alternate.** 12% of the CPU time was stolen, against 7%. In the first 33 slots the median host also needed more CPU time for programs that had not changed: 14% for our sampler of its counters and 10% for its tunnels. The signers needed 17% more, and the three clients 23 to 28%. A burst's cycle was 700 to 900 ms instead of 370 to 450, mostly from the signature to the votes. Longer cycles make larger segments, so with 15 nodes on four cores, a quarter less speed doubles a burst's p99.
+**These hosts were slower.** 12% of the CPU time was stolen, against 7%. In the first 33 slots the median host also needed more CPU time for programs that had not changed: 14% for our sampler of its counters and 10% for its tunnels. The signers needed 17% more, and the three clients 23 to 28%. A burst's cycle was 700 to 900 ms instead of 370 to 450, mostly from the signature to the votes. Longer cycles make larger segments, so with 15 nodes on four cores, a quarter less speed doubles a burst's p99.
 
 **6.83 s: a cut push still splits the votes.** The proposer signed its second segment as its site was lost, and 43 survivors voted for it. The backup signed 1.1 s later and got the other 377 votes, so the rest of the slot finalized nothing. We had expected SEGMENT-STATUS-2 to spread that segment in time. Without a trace we do not know why it did not.
 
@@ -64,3 +64,15 @@ In the 17 slots with a view change, no more than 47 of the transfers that were d
 ## Hosts or code
 
 **The question:** on one set of hosts, is `9ccce300` slower than `134991f6`?
+
+Six new deployments alternated on a third set of hosts, which were not loaded beforehand. Each ran 5 steady slots from the genesis and then 4 of a burst. 12 to 15% of the CPU time was stolen, and 46 to 50% on the worst host.
+
+| p50 / p99, s | `9ccce300`: steady | Burst | `134991f6`: steady | Burst |
+|---|---|---|---|---|
+| First pair | 0.82 / 1.59 | 1.12 / 2.06 | 0.86 / 6.68 | 1.09 / 1.75 |
+| Second pair | 18.3 / 32.9, unfinished | 1.71 / 8.46, unfinished | 0.77 / 1.19 | 1.28 / 2.70 |
+| Third pair | 0.78 / 1.32 | 1.25 / 2.18 | 0.77 / 1.21 | 1.17 / 2.37 |
+
+**The earlier commit misses the targets on such hosts too,** and the finished runs show no difference in the median or in the nodes' CPU time. They are too few and too short to show a small one. Every promise held in those five. The 6.68 s is a first slot without a block; the genesis was only 16 s after the deployment's creation.
+
+**In the unfinished run,** the one machine of all banks had 43 to 61% of its time stolen and little idle time, while the nodes finalized every slot. All 89,538 transfers that the banks signed settled. But 105 rows of two banks, due in the first 25 s, were never signed, although later rows of the same accounts were; the figures above leave them out. The recorder was still waiting for them ten slots later, when our script's timeout ended it. **The cause is not established.** Probably `Outbox.Submit` returned an error for them, which the load reports only at its end. That run's check failed: it was interrupted, and two hosts' signature logs were missing. Its first P3 report is for a slot whose blocks were in those logs, and the other logs have one root for each position.
