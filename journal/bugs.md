@@ -398,3 +398,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [995](bug-995-repair-skips-blocks.md) | an outbox that was behind signed finalized nonces again |
 | [996](bug-996-incoming-between-gaps.md) | incoming payments between two gaps of an archive were never read |
 | [1000](bug-1000-stranded-certificate-skipped.md) | heron skipped a stranded certificate when its head was a later segment |
+| [1001](bug-1001-split-votes.md) | split votes cost the rest of a slot (open) |

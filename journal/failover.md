@@ -19,6 +19,8 @@
 | Transfers that only the backup had seen in a segment | A lost proposer's segment reached 35 survivors, one of them the backup's builder, which dropped its transfers. The senders saw no reorg, so 6,000 transfers missed the backup's whole slot: 6.7 s | Everything is sent again to the proposer of a view change | Only in each client's unit test |
 | Orphaned transfers | heron counted them as sent, so 965 missed a backup's whole slot on 600 nodes (inferred from a unit test) | They are sent again | Not measured |
 
+At `134991f6`, with the margin of one round trip, the clients' repeated dials and their wait for links, `failures/series-removed.yaml` alternated three times with `34499746`. Rolling kills had a p99 of 1.33, 1.98 and 1.56 s against 1.91, 1.51 and 4.59, and a loss in a burst 2.78, 6.38 and 3.79 s against 5.26, 2.88 and 2.72. Neither difference exceeds the spread between runs.
+
 ## Options that lost
 
 Only the first was built.
