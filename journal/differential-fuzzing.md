@@ -18,3 +18,5 @@ The wrong guess was that a random order of delivery would exercise waiting proof
 **What it found.** All three clients passed the vectors of the time. In its first 30 s against coot, the fuzzer found an unfinalized block reported as the finalized checkpoint (FC-FINAL-4), when the finalized block is older than the finalized epoch and the head's chain has blocks in between. No mutant predicts such a bug, because the executable spec has no line that could be changed into it: it comes from indexing the head's chain by slot. It is now the vector `fork_choice/finality/checkpoint_is_not_taken_from_the_head`.
 
 **The campaign.** On commit `db2f086`, seeds 220 to 222 gave 1,002,000 cases with no divergence among the three clients and the executable spec: about 801,000 encodings, 13,896 chains with 175,005 blocks, and 8,077 fork-choice histories with 327,082 steps. 1,161 cases had a conviction during a set change during a stall. A second campaign of 1,000,000 cases (seed 300) on `3c246fd`, after the clients had gained vector verifiers and new state caches, also found none, in 978 s on 8 cores. An earlier campaign was stopped at the FC-FINAL-4 divergence above.
+
+With version 3, 892,700 cases of seed 1 at `134991f6` found [bug 1000](bug-1000-stranded-certificate-skipped.md) twice. Nine further cases timed out because we had suspended the campaign, and gave the expected output when run again. After the fix, 120,000 cases of seed 2 at `9b7f54f4` had no divergence.

@@ -1,5 +1,11 @@
 # Fault campaigns
 
+## Release 0.4.0
+
+At `134991f6`, 50 generated scenarios passed: seeds 2001 to 2025, and 1242 to 1266 with four members. So did the upgrades from all three earlier releases. `independent/full-network.yaml` passed on its 600 nodes at `9ccce300`.
+
+Shortly before `134991f6`, ten fault files passed at their full size on 12 cores: `crashes`, `lost-disks`, `damaged-disks`, `dishonest`, `parts-dishonest`, `pruned-peers`, `stale-nodes`, `heron-at-genesis`, `coot-ready-first` and `teal-mid-run`. `stall-short` and `parts-crashes` [failed on saturated cores](bug-403-recovery-short-of-cpu.md), with P1 to P5 holding. Most other files have run with segments only at a smaller size, or not at all.
+
 ## Problem
 A scenario tests the faults that its author thought of, on a machine of unknown speed. We needed to know which instrument finds what, and how to read a failure that only a timing expectation reports.
 

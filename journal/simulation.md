@@ -37,7 +37,7 @@ Seeds 10000 to 10239, 30 of each profile. Recovery runs from the end of the last
 | coot | 0 | 3 / 8 slots | no |
 | teal | 0 | 3 / 8 slots | no |
 
-These seeds found no bug in a client or in the signer.
+These seeds found no bug in a client or in the signer. Nor did a campaign with version 3 at `9ccce300`, which we stopped after 359 of its 2,000 seeds for heron, 420 for coot and 463 for teal.
 
 ## Checks by other software
 
