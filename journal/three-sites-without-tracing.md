@@ -75,4 +75,4 @@ Six new deployments alternated on a third set of hosts, which were not loaded be
 
 **The earlier commit misses the targets on such hosts too,** and the finished runs show no difference in the median or in the nodes' CPU time. They are too few and too short to show a small one. Every promise held in those five. The 6.68 s is a first slot without a block; the genesis was only 16 s after the deployment's creation.
 
-**In the unfinished run,** the one machine of all banks had 43 to 61% of its time stolen and little idle time, while the nodes finalized every slot. All 89,538 transfers that the banks signed settled. But 105 rows of two banks, due in the first 25 s, were never signed, although later rows of the same accounts were; the figures above leave them out. The recorder was still waiting for them ten slots later, when our script's timeout ended it. **The cause is not established.** Probably `Outbox.Submit` returned an error for them, which the load reports only at its end. That run's check failed: it was interrupted, and two hosts' signature logs were missing. Its first P3 report is for a slot whose blocks were in those logs, and the other logs have one root for each position.
+**In the unfinished run,** the one machine of all banks had 43 to 61% of its time stolen and little idle time, while the nodes finalized every slot. All 89,538 transfers that the banks signed settled. But 105 rows of two banks, due in the first 25 s, were never signed, although later rows of the same accounts were; the figures above leave them out. The recorder was still waiting for them ten slots later, when our script's timeout ended it. **The cause is not established.** Probably `Outbox.Submit` returned an error for them, which the load reports only at its end. That run's check failed: it was interrupted, and two hosts' signature logs were missing. Its first P3 report is for a slot whose blocks were in those logs, and the other logs have one root for each position. It also reported P5, as it would when it lacks 30 signers' finalize votes; we did not verify that explanation.
