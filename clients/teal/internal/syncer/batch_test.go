@@ -74,3 +74,24 @@ func TestKnownBlocksInABatchDoNotHideASlowPeer(t *testing.T) {
 		}
 	})
 }
+
+// slowDuplicateRejectingNode takes 3/10 of a slow timeout to reject a known block.
+type slowDuplicateRejectingNode struct{ duplicateRejectingNode }
+
+func (n *slowDuplicateRejectingNode) ImportFetched(block *types.SignedBlock) error {
+	time.Sleep(minSlowFetchTimeout * 3 / 10)
+	return n.duplicateRejectingNode.ImportFetched(block)
+}
+
+func TestKnownBlocksThatAreBeingImportedAtEachTimeoutDoNotHideASlowPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		builder, peers := testchain.New(t, 4, 1, 8), &pairingPeers{delay: minSlowFetchTimeout * 2 / 5}
+		node := &slowDuplicateRejectingNode{duplicateRejectingNode{passRecorder{tree: newGenesisChain(t, builder.Fork())}}}
+		for range 20 {
+			peers.blocks = append(peers.blocks, builder.Extend(1, state.Candidates{}, nil))
+		}
+		if err := fetchAllBlocks(t, node, peers, builder); !errors.Is(err, errSlow) {
+			t.Errorf("error=%v, expected %v", err, errSlow)
+		}
+	})
+}

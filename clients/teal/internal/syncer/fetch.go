@@ -18,6 +18,8 @@ import (
 const (
 	slowFetchDivisor    = 6
 	minSlowFetchTimeout = 500 * time.Millisecond
+	// minSilencePollInterval keeps a long import, during which the silence does not grow, from causing a busy loop.
+	minSilencePollInterval = 10 * time.Millisecond
 )
 
 var errSlow = errors.New("the fetch, or an earlier one from this member, is slow")
@@ -28,13 +30,21 @@ type fetch struct {
 	*Syncer
 	ctx    context.Context
 	status *wire.PeerStatus
-	// waitingSince is when the fetch last began to wait for the peer, or nil while it works.
-	waitingSince atomic.Pointer[time.Time]
-	hasImported  bool
-	isSlow       atomic.Bool
-	done         chan struct{}
+	// silence is nil while no request is open.
+	silence     atomic.Pointer[silence]
+	hasImported bool
+	isSlow      atomic.Bool
+	done        chan struct{}
 	// isFrameRedundant is set for a block that the node already has, which does not end the wait (SYNC-FETCH-2).
 	isFrameRedundant bool
+}
+
+// silence is how long a fetch has waited for a frame that is not redundant. It is immutable.
+type silence struct {
+	// elapsed is the sum of the waits that have ended.
+	elapsed time.Duration
+	// waitingSince is the start of the current wait, or zero while a frame is being processed.
+	waitingSince time.Time
 }
 
 // runFetch runs work and handles its failure. If it returns errSlow, work may still be running.
@@ -65,7 +75,7 @@ func (s *Syncer) runFetchAndPoll(ctx context.Context, status *wire.PeerStatus, w
 		select {
 		case <-current.done:
 			return err
-		case <-s.clock.After(remaining):
+		case <-s.clock.After(max(remaining, minSilencePollInterval)):
 			poll(ctx)
 		}
 	}
@@ -107,25 +117,25 @@ func (s *Syncer) getHedgeDelay(status *wire.PeerStatus) time.Duration {
 }
 
 func (f *fetch) measureSilence() time.Duration {
-	since := f.waitingSince.Load()
-	if since == nil {
-		return 0
+	current := cmp.Or(f.silence.Load(), &silence{})
+	if current.waitingSince.IsZero() {
+		return current.elapsed
 	}
-	return f.measureSince(*since)
+	return current.elapsed + f.measureSince(current.waitingSince)
 }
 
 func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receive func(payload []byte) error) error {
-	f.waitingSince.Store(new(f.clock.Now()))
-	defer f.waitingSince.Store(nil)
+	f.silence.Store(&silence{waitingSince: f.clock.Now()})
+	defer f.silence.Store(nil)
 	return f.peers.Request(ctx, f.status.Key, kind, request, func(payload []byte) error {
 		waited := f.measureSilence()
-		f.waitingSince.Store(nil)
+		f.silence.Store(&silence{elapsed: waited})
 		f.isFrameRedundant = false
 		err := receive(payload)
 		if !f.isFrameRedundant {
 			waited = 0
 		}
-		f.waitingSince.Store(new(f.clock.Now().Add(-waited)))
+		f.silence.Store(&silence{elapsed: waited, waitingSince: f.clock.Now()})
 		return err
 	})
 }
@@ -274,7 +284,7 @@ func (f *fetch) fetchRecordAndBlocks() error {
 	recordErr := make(chan error, 1)
 	go func() { recordErr <- (&fetch{Syncer: f.Syncer, ctx: f.ctx, status: f.status}).fetchRecord() }()
 	blocksErr := f.fetchBlocks()
-	f.waitingSince.Store(new(f.clock.Now()))
+	f.silence.Store(&silence{waitingSince: f.clock.Now()})
 	if err := <-recordErr; err != nil && !errors.Is(err, wire.ErrUnavailable) {
 		return err
 	}
