@@ -37,7 +37,7 @@ var rulesWithoutVectors = map[string]string{
 	"FC-BUILD-3":   "a proposal step reports only the parent and the certificate",
 	"FC-DIVERGE-3": "the runner neither retries nor returns to syncing",
 	"GOSSIP-1":     "it is about the transport", "GOSSIP-2": "it is about the transport", "GOSSIP-3": "it is about subscriptions",
-	"GOSSIP-5": "it is about the transport", "FC-BUILD-4": "the runner never waits",
+	"GOSSIP-5": "it is about the transport", "GOSSIP-6": "it is about the transport", "FC-BUILD-4": "the runner never waits",
 	"GRID-LINK-1": "the runner has no connections", "GRID-LINK-2": "the runner has no connections", "GRID-LINK-4": "the runner has no connections",
 	"GRID-VOTE-1": "the runner has no signer", "GRID-PROPOSER-1": "the runner has no signer",
 	"GRID-CERT-2": "it only sends", "GRID-REPAIR-1": "it only sends", "GRID-ABSENT-1": "it serves only the log, the API and the metrics",
