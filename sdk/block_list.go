@@ -28,6 +28,9 @@ func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, fina
 	if lastSlot := from.GetSlot() + maxListedBlocks - 1; !exists && lastSlot < end.Position.GetSlot() {
 		var err error
 		nearer, err = v.findProvedBlock(ctx, client, types.NewPlainPosition(lastSlot))
+		if errors.Is(err, ErrHistoryUnavailable) {
+			return v.listBlocksBeforeGap(ctx, client, from, end.Position, err)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -111,15 +114,20 @@ func (v *Verifier) findWaypoint(from types.Position) (waypoint BlockID, exists b
 // findProvedBlock returns a finalized block at or soon after position. A retired set could sign any
 // past, so a block from before the latest set counts only as an ancestor of a later one.
 func (v *Verifier) findProvedBlock(ctx context.Context, client *Client, position types.Position) (BlockID, error) {
+	return TrySources(ctx, client, func(ctx context.Context) (BlockID, error) { return v.readProvedBlock(ctx, client, position) })
+}
+
+func (v *Verifier) readProvedBlock(ctx context.Context, client *Client, position types.Position) (BlockID, error) {
 	pin, slot := v.GetPin(), position.GetSlot()
 	getCandidate := func(slotOffset int) types.Position {
 		return types.MaxPosition(position, types.NewPlainPosition(slot+uint64(slotOffset)))
 	}
 	// The pin's set may be much older than the pin's position. The search needs no proof, because its result is verified.
+	// It continues before a position that has no record, because no header could link a block after it.
 	if position.IsBefore(pin.Position) {
 		slotOffset := sort.Search(int(pin.Position.GetSlot()-slot)+1, func(slotOffset int) bool {
 			record, err := client.GetFinalityProof(ctx, getCandidate(slotOffset))
-			return err == nil && record.SetNumber >= pin.SetNumber
+			return err != nil || record.SetNumber >= pin.SetNumber
 		})
 		position = types.MinPosition(getCandidate(slotOffset), pin.Position)
 	}
@@ -138,6 +146,10 @@ func (v *Verifier) findProvedBlock(ctx context.Context, client *Client, position
 // listAncestors reads every header in from..end, which is finalized. Of a long range it keeps
 // waypoints, so that listing the next blocks does not read the range again.
 func (v *Verifier) listAncestors(ctx context.Context, client *Client, from types.Position, end BlockID) ([]BlockID, error) {
+	return TrySources(ctx, client, func(ctx context.Context) ([]BlockID, error) { return v.readAncestors(ctx, client, from, end) })
+}
+
+func (v *Verifier) readAncestors(ctx context.Context, client *Client, from types.Position, end BlockID) ([]BlockID, error) {
 	var ids, waypoints []BlockID
 	var first types.BlockHeader
 	var last BlockID

@@ -33,17 +33,19 @@ type Block struct {
 
 // GetBlock returns the block with root, which need not be finalized.
 func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root) (Block, error) {
-	return v.getVerifiedBlock(ctx, client, root, func() (*types.SignedBlock, error) { return client.GetBlockByRoot(ctx, root) })
+	return v.getVerifiedBlock(ctx, client, root, func(ctx context.Context) (*types.SignedBlock, error) { return client.GetBlockByRoot(ctx, root) })
 }
 
 // GetFinalizedBlock is GetBlock for a block that may be only in Options.Archive. It does not prove the finality.
 func (v *Verifier) GetFinalizedBlock(ctx context.Context, client *Client, id BlockID) (Block, error) {
-	return v.getVerifiedBlock(ctx, client, id.Root, func() (*types.SignedBlock, error) { return client.GetFinalizedBlock(ctx, id) })
+	return v.getVerifiedBlock(ctx, client, id.Root, func(ctx context.Context) (*types.SignedBlock, error) { return client.GetFinalizedBlock(ctx, id) })
 }
 
-func (v *Verifier) getVerifiedBlock(ctx context.Context, client *Client, root types.Root, download func() (*types.SignedBlock, error)) (Block, error) {
-	return v.blocks.getBlock(ctx, client, root, func() (Block, error) {
-		signed, err := download()
+func (v *Verifier) getVerifiedBlock(
+	ctx context.Context, client *Client, root types.Root, download func(context.Context) (*types.SignedBlock, error),
+) (Block, error) {
+	prove := func(ctx context.Context) (Block, error) {
+		signed, err := download(ctx)
 		if err != nil {
 			return Block{}, err
 		}
@@ -56,7 +58,8 @@ func (v *Verifier) getVerifiedBlock(ctx context.Context, client *Client, root ty
 				client.URL(), header.Position, len(body.Results), len(body.Transfers))
 		}
 		return Block{BlockID{header.Position, root}, header.ParentRoot, header.Height, body}, nil
-	})
+	}
+	return v.blocks.getBlock(ctx, client, root, func() (Block, error) { return TrySources(ctx, client, prove) })
 }
 
 // GetRecentTransferCount returns the larger number of transfers of the last two blocks that it has downloaded, as a measure of the network's load.

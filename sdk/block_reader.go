@@ -61,15 +61,18 @@ func (v *Verifier) splitRuns(ids []BlockID) iter.Seq[[]BlockID] {
 }
 
 // readRun requests the slot as the download of its first block, which concurrent readers share.
-// It requests each block that this has not given by itself, and so leaves missing history to GetFinalizedBlock.
+// It requests each block that this has not given by itself, and so leaves each refusal to GetFinalizedBlock.
 func (v *Verifier) readRun(ctx context.Context, client *Client, ids []BlockID) (run blockRun) {
 	var segments []types.SignedBlock
 	for _, id := range ids {
-		block, err := v.getVerifiedBlock(ctx, client, id.Root, func() (_ *types.SignedBlock, err error) {
-			if id == ids[0] && len(ids) > 1 && !client.isPruned(id.Position) {
+		block, err := v.getVerifiedBlock(ctx, client, id.Root, func(ctx context.Context) (_ *types.SignedBlock, err error) {
+			if client.isArchiveFirst(ctx, id.Position) {
+				return client.GetFinalizedBlock(ctx, id)
+			}
+			if id == ids[0] && len(ids) > 1 {
 				segments, _, err = client.GetSegments(ctx, id.Position.GetSlot())
 			}
-			if err != nil && !isMissingData(err) {
+			if err != nil && isUnanswered(ctx, err) {
 				return nil, err
 			}
 			for _, segment := range segments {

@@ -148,7 +148,7 @@ func (c *Client) GetHeaders(ctx context.Context, from types.Position, count int)
 		}
 		return headers.Headers, nil
 	}
-	return readHistory(c, from, readNode, func() ([]types.SignedBlockHeader, error) { return c.archive.GetHeaders(ctx, from, count) })
+	return readHistory(ctx, c, from, readNode, func() ([]types.SignedBlockHeader, error) { return c.archive.GetHeaders(ctx, from, count) })
 }
 
 // GetBlock returns a complete block.
@@ -240,7 +240,7 @@ func (c *Client) GetFinalityProof(ctx context.Context, position types.Position) 
 		}
 		return record, nil
 	}
-	return readHistory(c, position, readNode, func() (*types.FinalizedRecord, error) { return c.archive.GetFinalityProof(ctx, position) })
+	return readHistory(ctx, c, position, readNode, func() (*types.FinalizedRecord, error) { return c.archive.GetFinalityProof(ctx, position) })
 }
 
 // GetLatestFinalityProof returns the current record, or ErrNotFound if only the genesis is finalized.

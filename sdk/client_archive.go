@@ -9,60 +9,16 @@ import (
 	"puddlewick.example/puddlewick/sdk/archive"
 )
 
-// readHistory returns the answer of readNode about the finalized history at position or, if the node lacks that, of
-// readArchive. The caller verifies both alike. If both fail, the error has the node's code and the archive's text.
-func readHistory[T any](c *Client, position types.Position, readNode, readArchive func() (T, error)) (T, error) {
-	if c.archive == nil {
-		return readNode()
-	}
-	var archiveError error
-	if c.isPruned(position) {
-		result, err := readArchive()
-		if err == nil {
-			return result, nil
-		}
-		archiveError = err
-	}
-	result, err := readNode()
-	if !errors.Is(err, ErrHistoryUnavailable) && !errors.Is(err, ErrNotFound) {
-		return result, err
-	}
-	if archiveError == nil {
-		result, archiveError = readArchive()
-	}
-	if archiveError != nil {
-		return result, addArchiveError(err, archiveError)
-	}
-	c.prunedEndOrder.Store(max(c.prunedEndOrder.Load(), position.GetOrder()+1))
-	return result, nil
-}
-
-// isPruned reports whether the archive has had to serve position, or a later one, in place of the node.
-func (c *Client) isPruned(position types.Position) bool {
-	return position.GetOrder() < c.prunedEndOrder.Load()
-}
-
-// ErrArchiveUnreadable accompanies a node's error if Options.Archive may have the history, but failed. That history is not lost (ARCHIVE-READ-1).
-var ErrArchiveUnreadable = errors.New("an archive is unreadable")
-
-// addArchiveError leaves out the type of archiveError, which would make a pool count it as the node's failure.
-func addArchiveError(nodeError, archiveError error) error {
-	if !errors.Is(archiveError, archive.ErrNotArchived) {
-		nodeError = fmt.Errorf("%w; %w", nodeError, ErrArchiveUnreadable)
-	}
-	return fmt.Errorf("%w; %s", nodeError, removeControlCharacters(archiveError.Error()))
-}
-
 // GetFinalizedBlock is GetBlockByRoot for a block that may be only in Options.Archive.
 func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
 	readNode := func() (*types.SignedBlock, error) {
 		block, err := c.GetBlockByRoot(ctx, id.Root)
-		if c.archive != nil && errors.Is(err, ErrNotFound) { // The archive has named a root that the node has forgotten with its block.
+		if c.archive != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrSyncing)) { // The archive has named a root that the node has forgotten with its block.
 			err = fmt.Errorf("%w: %s", ErrHistoryUnavailable, err.Error())
 		}
 		return block, err
 	}
-	return readHistory(c, id.Position, readNode, func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
+	return readHistory(ctx, c, id.Position, readNode, func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
 }
 
 // GetParentHeader returns the header of a finalized block's parent, which may be only in Options.Archive.
@@ -75,7 +31,7 @@ func (c *Client) GetParentHeader(ctx context.Context, child types.BlockHeader) (
 func (c *Client) getAncestorHeader(ctx context.Context, root types.Root, end types.Position) (types.BlockHeader, error) {
 	getHeader := func(id ID) (types.BlockHeader, error) {
 		ancestor, err := c.GetHeader(ctx, id)
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrSyncing) { // A node that is not ready refuses each root that it lacks (API-READY-1).
 			return types.BlockHeader{}, fmt.Errorf("%s: %w: it lacks the finalized block with root=%s", c.URL(), ErrHistoryUnavailable, root)
 		}
 		if err == nil && ancestor.Header.Root() != root {
@@ -86,7 +42,7 @@ func (c *Client) getAncestorHeader(ctx context.Context, root types.Root, end typ
 	if c.archive != nil && root == c.archive.GetGenesisRoot() { // No archive has that block, and every node has.
 		return getHeader(Genesis)
 	}
-	return readHistory(c, types.DecodePosition(max(end.Encode(), 1)-1),
+	return readHistory(ctx, c, types.DecodePosition(max(end.Encode(), 1)-1),
 		func() (types.BlockHeader, error) { return getHeader(AtRoot(root)) },
 		func() (types.BlockHeader, error) { return c.archive.GetAncestorHeader(ctx, root, end) })
 }
@@ -115,7 +71,7 @@ func (c *Client) getBlockExcerpt(ctx context.Context, id BlockID, index uint64) 
 		}
 		return excerpt, err
 	}
-	return readHistory(c, id.Position, readNode, func() (blockExcerpt, error) {
+	return readHistory(ctx, c, id.Position, readNode, func() (blockExcerpt, error) {
 		block, err := c.archive.GetBlock(ctx, id.Position, id.Root)
 		if err != nil {
 			return blockExcerpt{}, err

@@ -166,7 +166,13 @@ func (p *Pool) Close() {
 // Call runs call on one node after another until it returns nil. Nodes that are not ready come
 // last: they answer for finalized data, but theirs may be old. The requests to a node that has
 // gone silent are aborted once another node answers. If all fail, or three answer 429, Call returns the first error of each kind.
-func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
+//
+// With ErrHistoryUnavailable, some node lacks the history now. It is pruned for good only if AllFailedWith reports that code.
+func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (T, error) {
+	return decideMissingHistory(ctx, p, call)
+}
+
+func callNodes[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
 	search := nodeSearch{pool: p}
 	for {
 		previous, isSelected, _ := p.getSelection()

@@ -10,27 +10,19 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive in place of
-// ErrUnknownMember or ErrHistoryUnavailable while the nodes may yet learn the member or fetch the history.
+// GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive while the nodes may yet learn the member or fetch the history.
 func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (page FeedPage, err error) {
 	requestTime := time.Now()
-	readPage := func(c *Client) (FeedPage, error) {
-		return p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
-	}
 	err = p.RetryInconclusive(ctx, func() (err error) {
-		page, err = Call(ctx, p, readPage)
+		page, err = Call(ctx, p, func(c *Client) (FeedPage, error) {
+			return p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
+		})
 		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
 			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedPosition: unknown.table.position}), error(unknown))
 		}
 		return err
 	})
-	if !AllFailedWith(err, ErrHistoryUnavailable) {
-		return page, err
-	}
-	if history := p.GetHistory(ctx); !history.IsFinal() {
-		return page, fmt.Errorf("%w: the blocks from slot=%d are missing, and %s", ErrInconclusive, cursor.Position.GetSlot(), history.describeGrowth())
-	}
-	return Call(ctx, p, readPage) // A backfill may have ended since the first attempt.
+	return page, err
 }
 
 // ReadFeed passes the pages of a member's feed to handle, from cursor to the end of the finalized chain, and returns the cursor after

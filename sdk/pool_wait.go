@@ -28,18 +28,13 @@ func (p *Pool) getRetryDelay(err error) time.Duration {
 }
 
 // Retry repeats attempt until it returns nil or a permanent error, or ctx ends. onError, which may be nil,
-// gets every other error. ErrHistoryUnavailable from every node is temporary for as long as one of them
-// is syncing or backfilling, as after a checkpoint sync.
+// gets every other error. History that Call reports as pruned for good is a permanent error too.
 func (p *Pool) Retry(ctx context.Context, onError func(error), attempt func() error) error {
-	isHistoryFinal := false
 	for {
 		err := attempt()
-		isHistoryMissing := AllFailedWith(err, ErrHistoryUnavailable)
-		// The history must be final before the attempt, because a backfill may end just after it.
-		if err == nil || IsPermanent(err) || isHistoryMissing && isHistoryFinal {
+		if err == nil || IsPermanent(err) || AllFailedWith(err, ErrHistoryUnavailable) {
 			return err
 		}
-		isHistoryFinal = isHistoryMissing && p.GetHistory(ctx).IsFinal()
 		if onError != nil && ctx.Err() == nil {
 			onError(err)
 		}

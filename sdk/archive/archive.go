@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -23,6 +25,8 @@ type Options struct {
 // Archive reads one or more archives of a chain, and takes each answer from the first that has it. It is safe for concurrent use.
 type Archive struct {
 	sources []*source
+	// firstIndex is that of the source that last answered after another one's failure, which may have taken a timeout.
+	firstIndex atomic.Int64
 }
 
 // Open returns the archives at locations, which are directories or HTTP(S) URLs. It reads no file.
@@ -50,11 +54,29 @@ func (a *Archive) String() string {
 	return strings.Join(locations, ", ")
 }
 
+type firstIndexKey struct{}
+
+// ListSourceOrders yields a child of ctx for each location. A query with that context asks that location first.
+func (a *Archive) ListSourceOrders(ctx context.Context) iter.Seq[context.Context] {
+	return func(yield func(context.Context) bool) {
+		for index := 0; index < len(a.sources) && yield(context.WithValue(ctx, firstIndexKey{}, index)); index++ {
+		}
+	}
+}
+
 // querySources returns ErrNotArchived only if no source has failed in another way.
 func querySources[T any](ctx context.Context, a *Archive, query func(*source, *Manifest) (T, error)) (result T, failures error) {
-	for _, source := range a.sources {
-		result, err := querySource(ctx, source, query)
+	firstIndex, exists := ctx.Value(firstIndexKey{}).(int)
+	if !exists {
+		firstIndex = int(a.firstIndex.Load())
+	}
+	for offset := range a.sources {
+		index := (firstIndex + offset) % len(a.sources)
+		result, err := querySource(ctx, a.sources[index], query)
 		if err == nil {
+			if failures != nil && !IsFileFailure(failures) {
+				a.firstIndex.Store(int64(index))
+			}
 			return result, nil
 		}
 		if !errors.Is(err, ErrNotArchived) {

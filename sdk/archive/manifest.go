@@ -149,6 +149,14 @@ func (m *Manifest) findFile(position types.Position) (index int, isCovered bool)
 	return index, index < len(m.Files) && !m.Files[index].Range.From.IsAfter(position)
 }
 
+// FindNextRange returns the range of the first file that ends after position.
+func (m *Manifest) FindNextRange(position types.Position) (_ Range, exists bool) {
+	if index, _ := m.findFile(position); index < len(m.Files) {
+		return m.Files[index].Range, true
+	}
+	return Range{}, false
+}
+
 // HasFile reports whether the manifest has exactly entry.
 func (m *Manifest) HasFile(entry FileEntry) bool {
 	index, isCovered := m.findFile(entry.Range.From)
