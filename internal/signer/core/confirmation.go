@@ -93,8 +93,10 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	if len(c.listUsableConnections()) == 0 {
 		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
 	}
-	if c.isImportPending(p.plan.position) {
-		return
+	if isViewChange(p.plan.position) {
+		if _, turnMs := c.computeViewTimes(p.plan.position); !c.hasReached(turnMs) {
+			return
+		}
 	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	blockRoundTimeoutFactor = 3
 	// maxOfferAgeSlots is the age after which nodes do not offer a block (SERVE-2).
 	maxOfferAgeSlots = 4
+	// maxRoundSlots bounds a sample, and the wait for a round. A longer time is an outage or a pause.
+	maxRoundSlots = 4
 	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
 	maxUnfinalizedCount = 64
 )
@@ -30,9 +33,18 @@ type certification struct {
 	timeMs int64
 }
 
+// blockImport is a block that a node has reported as importing until the monotonic time endMs, which may be in the future.
+type blockImport struct {
+	position types.Position
+	endMs    int64
+}
+
 // pacing has the measurements of SEGMENT-PACE-1. The samples are oldest first.
 type pacing struct {
 	highest certification
+	// sampledVote is the vote of the latest sample of R. Nodes report its certificate again whenever they return.
+	sampledVote  protection.BlockID
+	latestImport blockImport
 	// finalized is the latest position that the required clients report as finalized.
 	finalized                       types.Position
 	unfinalized                     []certification
@@ -51,6 +63,13 @@ func appendSample[T any](samples []T, sample T, maxCount int) []T {
 	return append(samples[max(len(samples)+1-maxCount, 0):], sample)
 }
 
+func (c *Core) appendRoundSample(samplesMs []int64, startMs int64, maxCount int) []int64 {
+	if roundMs := c.now.MonotonicMs - startMs; roundMs <= maxRoundSlots*c.slotMs {
+		return appendSample(samplesMs, roundMs, maxCount)
+	}
+	return samplesMs
+}
+
 // updatePacing follows the highest agreed certificate. That is derived anew from the nodes' latest reports, so that a false one does not last.
 func (c *Core) updatePacing(usable []*connection) {
 	p := &c.pacing
@@ -58,8 +77,8 @@ func (c *Core) updatePacing(usable []*connection) {
 	if highest := c.findHighestCertified(usable); highest != p.highest.BlockID {
 		isNew := highest.Position.IsAfter(p.highest.Position)
 		p.highest = certification{highest, c.now.MonotonicMs}
-		if isNew && highest == c.protection.LastVote {
-			p.blockRoundsMs = appendSample(p.blockRoundsMs, c.now.MonotonicMs-c.lastVoteTimeMs, blockRoundSampleCount)
+		if isNew && highest == c.protection.LastVote && highest != p.sampledVote {
+			p.blockRoundsMs, p.sampledVote = c.appendRoundSample(p.blockRoundsMs, c.lastVoteTimeMs, blockRoundSampleCount), highest
 		}
 		// After the lock deadline, the finalize round waits for the next block, so its time is no sample.
 		if isNew && highest.Position.IsAfter(p.finalized) && c.now.MonotonicMs < c.getLockDeadlineMs(highest.Position) {
@@ -69,10 +88,14 @@ func (c *Core) updatePacing(usable []*connection) {
 	p.unfinalized = slices.DeleteFunc(p.unfinalized, func(certified certification) bool {
 		isFinalized := !certified.Position.IsAfter(p.finalized)
 		if isFinalized {
-			p.finalizeRoundsMs = appendSample(p.finalizeRoundsMs, c.now.MonotonicMs-certified.timeMs, finalizeRoundSampleCount)
+			p.finalizeRoundsMs = c.appendRoundSample(p.finalizeRoundsMs, certified.timeMs, finalizeRoundSampleCount)
 		}
 		return isFinalized
 	})
+	p.latestImport.endMs = min(p.latestImport.endMs, c.now.MonotonicMs)
+	if imports := c.listImports(usable); len(imports) > 0 {
+		p.latestImport = slices.MinFunc(imports, func(a, b blockImport) int { return cmp.Or(a.position.Compare(b.position), cmp.Compare(b.endMs, a.endMs)) })
+	}
 }
 
 func (c *Core) findHighestCertified(usable []*connection) (highest protection.BlockID) {
@@ -152,21 +175,24 @@ func (c *Core) isEarlierBlockInProgress() bool {
 		return false
 	}
 	voted := c.protection.LastVote.Position
-	if voted.IsInitial() && voted.IsAfter(c.pacing.highest.Position) && !c.hasReached(c.lastVoteTimeMs+blockRoundTimeoutFactor*c.getBlockRoundMs()) {
+	timeoutMs := min(blockRoundTimeoutFactor*c.getBlockRoundMs(), maxRoundSlots*c.slotMs)
+	if voted.IsInitial() && voted.IsAfter(c.pacing.highest.Position) && !c.hasReached(c.lastVoteTimeMs+timeoutMs) {
 		return true
 	}
 	// A faulty proposer can prolong an assembly part by part, which must not stop a network with spare CPU time.
-	return c.getCycleBoundMs() >= c.slotMs/2 && c.isImporting(func(position types.Position) bool {
-		ageSlots := c.schedule.slot - int64(position.GetSlot())
-		return position.IsInitial() && ageSlots > 0 && ageSlots <= maxOfferAgeSlots
+	return c.getCycleBoundMs() >= c.slotMs/2 && slices.ContainsFunc(c.listImports(c.listUsableConnections()), func(block blockImport) bool {
+		ageSlots := c.schedule.slot - int64(block.position.GetSlot())
+		return block.position.IsInitial() && ageSlots > 0 && ageSlots <= maxOfferAgeSlots
 	})
 }
 
-// isImporting reports whether a usable node is receiving a block after the latest vote whose position matches.
-func (c *Core) isImporting(isMatch func(types.Position) bool) bool {
-	return slices.ContainsFunc(c.listUsableConnections(), func(conn *connection) bool {
-		importing := conn.segmentStatus.ImportingPosition
-		return importing.IsAfter(c.protection.LastVote.Position) && isMatch(importing) &&
-			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scaleDuration(importingLifetimeMs))
-	})
+// listImports returns the blocks after the latest vote that connections are receiving.
+func (c *Core) listImports(connections []*connection) (imports []blockImport) {
+	for _, conn := range connections {
+		block := blockImport{conn.segmentStatus.ImportingPosition, conn.segmentStatusTimeMs + c.schedule.scaleDuration(importingLifetimeMs)}
+		if block.position.IsAfter(c.protection.LastVote.Position) && !c.hasReached(block.endMs) {
+			imports = append(imports, block)
+		}
+	}
+	return imports
 }

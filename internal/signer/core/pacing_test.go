@@ -108,3 +108,66 @@ func TestOnlyASlowNetworkWaitsForARecentImport(t *testing.T) {
 		requireCounts[*direct.BuildRequest](h.harness, 1, 0, 0)
 	}
 }
+
+// disconnectNodes leaves the signer without any node for durationMs, and returns once it has them all again.
+func (h *streamingHarness) disconnectNodes(durationMs int64) {
+	for index := range h.nodes {
+		h.killNode(index)
+	}
+	h.advanceTime(durationMs)
+	for _, node := range h.nodes {
+		node.isDown = false
+	}
+	h.advanceTime(testSlotMs)
+	h.requireCurrentNodes(0, 1, 2)
+	h.sendToAll(&h.status)
+}
+
+func TestOutageIsNoSampleOfARound(t *testing.T) {
+	for name, interrupt := range map[string]func(*streamingHarness){
+		"short outage after the certificate": func(h *streamingHarness) {
+			h.finalizeBlock(h.extendHead(types.NewSegmentPosition(h.getSlot(), 0, 1)))
+			h.disconnectNodes(testSlotMs)
+		},
+		"long outage before the certificate": func(h *streamingHarness) {
+			h.head = h.extendHead(types.NewSegmentPosition(h.getSlot(), 0, 1))
+			h.importBlock(h.head, 0, 1, 2)
+			h.disconnectNodes(15 * testSlotMs)
+		},
+		"long outage before the finality proof": func(h *streamingHarness) {
+			h.finalizeRoundMs = 15 * testSlotMs
+			h.finalizeBlock(h.extendHead(types.NewSegmentPosition(h.getSlot(), 0, 1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newStreamingHarness(t, testRoundMs)
+			expectedMs := h.core.getCycleBoundMs()
+			for range 3 {
+				interrupt(h)
+				h.sendToAll(h.head.NewCertified())
+			}
+			if boundMs := h.core.getCycleBoundMs(); boundMs != expectedMs {
+				t.Errorf("cycle_bound_ms=%d, expected %d", boundMs, expectedMs)
+			}
+		})
+	}
+}
+
+func TestMissingCertificateDelaysASlowNetworkByFourSlots(t *testing.T) {
+	const roundSlots = 3
+	h := newStreamingHarness(t, testRoundMs)
+	for range blockRoundSampleCount + 1 {
+		h.sendToAll(h.head.NewCertified())
+		h.head = h.extendHead(types.NewSegmentPosition(h.getSlot(), 0, 1))
+		h.importBlock(h.head, 0, 1, 2)
+		h.advanceTime(roundSlots * testSlotMs)
+	}
+	for _, node := range h.nodes {
+		node.proposalSlots = []uint64{h.getSlot(), h.getSlot() + 1}
+	}
+	h.sendStatuses()
+	h.advanceTime(testSlotMs - 1)
+	requireCounts[*direct.BuildRequest](h.harness, 0, 0, 0)
+	h.advanceTime(1)
+	requireCounts[*direct.BuildRequest](h.harness, 1, 0, 0)
+}

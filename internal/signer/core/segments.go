@@ -63,12 +63,22 @@ func isViewChange(position types.Position) bool {
 	return position.GetView() > 0 && position.GetNumber() == 1
 }
 
+// getProgressMs returns the time from which the turns for the view change at position count. That is in the future
+// while a node is receiving a block that the view change would orphan (SEGMENT-VIEW-1).
+func (c *Core) getProgressMs(position types.Position) int64 {
+	progressMs := max(c.lastVoteTimeMs, c.pacing.highest.timeMs)
+	if block := c.pacing.latestImport; block.position.IsAfter(c.protection.LastVote.Position) && block.position.IsBefore(position) {
+		return max(progressMs, block.endMs)
+	}
+	return progressMs
+}
+
 // computeViewTimes returns the monotonic time until which a voter holds the view change at position, which covers a
 // proposer that is merely pacing itself, and the time at which its backup publishes it. Measurements differ between
 // signers, so they only select one of the backup's turns, which never coincide with another's (SEGMENT-VIEW-1).
 func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int64) {
 	parent, slotStartMs := c.pacing.highest, c.getSlotStartMs(int64(position.GetSlot()))
-	progressMs, turnLengthMs := max(c.lastVoteTimeMs, parent.timeMs), 3*c.schedule.intervalMs/2
+	progressMs, turnLengthMs := c.getProgressMs(position), 3*c.schedule.intervalMs/2
 	step := int64(position.GetView()) - int64(getViewInSlot(parent.Position, position.GetSlot()))
 	// The initial segment is due at the slot's start, so silence before that start counts, for up to one turn.
 	firstTurnMs := max(progressMs, slotStartMs-turnLengthMs) + (step+1)*turnLengthMs
@@ -147,7 +157,7 @@ func (c *Core) requestSegment(p *proposal) {
 	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
 	if isViewChange(p.plan.position) {
 		_, turnMs := c.computeViewTimes(p.plan.position)
-		request.WaitMs = uint64(turnMs - max(c.getSlotStartMs(int64(p.slot)), c.lastVoteTimeMs, c.pacing.highest.timeMs))
+		request.WaitMs = uint64(turnMs - max(c.getSlotStartMs(int64(p.slot)), c.getProgressMs(p.plan.position)))
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
 	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(),
@@ -169,7 +179,7 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 		return true
 	}
 	timeoutMs, _ := c.computeViewTimes(position)
-	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs) && !c.isImportPending(position)
+	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs)
 }
 
 func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
@@ -182,11 +192,6 @@ func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
 func (c *Core) canReachVoters(position types.Position) bool {
 	spreadMs := c.getBlockRoundMs() / 2
 	return c.now.MonotonicMs+spreadMs-c.getBusyMs(spreadMs) < c.getVoteDeadlineMs(position)
-}
-
-// isImportPending reports whether a node is still receiving a block that the view change at position would orphan.
-func (c *Core) isImportPending(position types.Position) bool {
-	return isViewChange(position) && c.isImporting(func(importing types.Position) bool { return importing.IsBefore(position) })
 }
 
 // getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the

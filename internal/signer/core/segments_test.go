@@ -355,24 +355,35 @@ func TestVoterHoldsAnEarlyViewChange(t *testing.T) {
 	h.requireVoted(viewChange, true)
 }
 
+// An import that ends without a block must not release the waiting backups together.
 func TestImportingBlockDelaysAViewChange(t *testing.T) {
-	backup, voter := newStreamingHarness(t, testRoundMs, streamingSlot+1), newStreamingHarness(t, testRoundMs)
-	viewChange := backup.extendHeadAt(1, 1)
-	for _, h := range []*streamingHarness{backup, voter} {
-		h.advanceTime(computeViewTimeoutMs(1))
-		h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
-		h.sendMessage(2, &h.status)
-	}
-	backup.answerRequest(0, viewChange)
-	voter.importBlock(viewChange, 0, 1, 2)
-	for _, step := range []struct {
-		durationMs int64
-		isExpired  bool
-	}{{importingLifetimeMs - 1, false}, {1, true}} {
-		backup.advanceTime(step.durationMs)
-		voter.advanceTime(step.durationMs)
-		backup.requireSigned(viewChange, step.isExpired)
-		voter.requireVoted(viewChange, step.isExpired)
+	for step := uint64(1); step < types.ViewCount; step++ {
+		for _, isWithdrawn := range []bool{false, true} {
+			backup, voter := newStreamingHarness(t, testRoundMs, streamingSlot+step), newStreamingHarness(t, testRoundMs)
+			viewChange := backup.extendHeadAt(step, 1)
+			for _, h := range []*streamingHarness{backup, voter} {
+				h.advanceTime(computeViewTimeoutMs(1))
+				h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
+				h.sendMessage(2, &h.status)
+			}
+			backup.answerRequest(0, viewChange)
+			voter.importBlock(viewChange, 0, 1, 2)
+			for _, h := range []*streamingHarness{backup, voter} {
+				if isWithdrawn {
+					h.status.ImportingPosition = types.Position{}
+					h.sendMessage(2, &h.status)
+				} else {
+					h.advanceTime(importingLifetimeMs)
+				}
+				h.advanceTime(computeViewTimeoutMs(int64(step)) - 1)
+			}
+			for _, isTurn := range []bool{false, true} {
+				backup.requireSigned(viewChange, isTurn)
+				voter.requireVoted(viewChange, isTurn)
+				backup.advanceTime(1)
+				voter.advanceTime(1)
+			}
+		}
 	}
 }
 
