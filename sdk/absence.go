@@ -19,6 +19,21 @@ const (
 // ErrStaleProof accompanies ErrInconclusive if a node proves a block after those that were searched.
 var ErrStaleProof = errors.New("another node proves a later block")
 
+// AbsenceError is a negative answer, such as an unknown account, that is proved up to the block at Position.
+// A later block may change it, so CallCurrent returns it only with a current proof.
+type AbsenceError struct {
+	Position types.Position
+	cause    error
+}
+
+// NewAbsenceError returns an AbsenceError that wraps cause.
+func NewAbsenceError(position types.Position, cause error) error {
+	return &AbsenceError{position, cause}
+}
+
+func (e *AbsenceError) Error() string { return e.cause.Error() }
+func (e *AbsenceError) Unwrap() error { return e.cause }
+
 // Coverage is the part of the finalized chain in which a search has found nothing.
 type Coverage struct {
 	// RequestTime is when the question was asked. It stays the same when the search is repeated.

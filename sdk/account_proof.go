@@ -139,7 +139,8 @@ func (r *accountReplay) getAccount(freshness Freshness) (Account, error) {
 	account := r.GetAccount(r.index)
 	account.Freshness = freshness
 	if !r.HasAccount(r.index) {
-		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, r.index, r.AccountCount, freshness.FormatFinality())
+		return account, NewAbsenceError(r.Position,
+			fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, r.index, r.AccountCount, freshness.FormatFinality()))
 	}
 	return account, nil
 }

@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -65,14 +64,6 @@ func (s *AccountSet) addAccounts(firstIndex uint64, accounts []types.Account) {
 			s.accounts[index] = new(accounts[offset])
 		}
 	}
-}
-
-// CheckPosition returns ErrInconclusive unless the set has the block at minPosition.
-func (s *AccountSet) CheckPosition(minPosition types.Position) error {
-	if s.Position.IsBefore(minPosition) {
-		return fmt.Errorf("%w: the accounts are as of position=%d, expected at least %d; %w", ErrInconclusive, s.Position, minPosition, errLacksBlock)
-	}
-	return nil
 }
 
 // HasAccount reports whether the account is selected and exists.

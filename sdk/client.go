@@ -63,9 +63,9 @@ type Options struct {
 	OwnNodeCount int
 	// Archive, unless nil, serves the finalized history that a node lacks. It is trusted no more than the node.
 	Archive *archive.Archive
-	// RequiresClosedSlot makes CallRecent, Pool.GetAccount and Pool.ReadFeed need no correct node to be current. It is off because
-	// each then waits for the next slot (journal/recent-proofs.md). Turn it on if none of the nodes is the bank's own.
-	RequiresClosedSlot bool
+	// SkipsProofWait makes CallCurrent, Pool.GetAccount and Pool.ReadFeed answer at once from the nodes' highest proof, usually with
+	// ErrNotCurrent. That saves up to a slot (journal/bug-1015-unproved-current.md). Turn it on where an answer may lack the latest blocks.
+	SkipsProofWait bool
 	// OnFailover, unless nil, is called when a Pool changes its node.
 	OnFailover func(previous, next *Client, cause error)
 	// Transport replaces the default transport, which uses RootCAs and no proxy.

@@ -79,7 +79,8 @@ func isSlowness(err error) bool {
 // isMissingData reports an answer that a healthy node gives for what it does not have.
 func isMissingData(err error) bool {
 	causes := []error{ErrNotFound, ErrTransferNotFound, ErrHistoryUnavailable, ErrNoReceipt, ErrForeignCursor, errLacksBlock}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+	_, isAbsence := errors.AsType[*AbsenceError](err)
+	return isAbsence || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // Error is a response whose HTTP status is not 2xx.

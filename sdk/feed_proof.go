@@ -88,20 +88,8 @@ func (v *Verifier) checkMember(ctx context.Context, client *Client, member uint6
 		return err
 	}
 	if table := v.owners.Load(); member >= uint64(table.memberCount) {
-		return &unknownMemberError{member, table}
+		return NewAbsenceError(table.position, fmt.Errorf("%w (%w): member=%d, expected an index below %d at finalized slot=%d",
+			ErrUnknownMember, ErrNotFound, member, table.memberCount, table.position.GetSlot()))
 	}
 	return nil
 }
-
-// unknownMemberError reports that table lacks member.
-type unknownMemberError struct {
-	member uint64
-	table  *Owners
-}
-
-func (e *unknownMemberError) Error() string {
-	return fmt.Sprintf("%s (%s): member=%d, expected an index below %d at finalized slot=%d",
-		ErrUnknownMember, ErrNotFound, e.member, e.table.memberCount, e.table.position.GetSlot())
-}
-
-func (*unknownMemberError) Unwrap() []error { return []error{ErrUnknownMember, ErrNotFound} }

@@ -21,7 +21,6 @@ type Freshness struct {
 	// CompleteUntil is the time up to which the answer is proved to have every block that became final.
 	CompleteUntil time.Time `json:"complete_until"`
 	// IsCurrent reports that no later block was finalized when the request began, by this machine's clock. Otherwise the answer may be outdated.
-	// For the time after CompleteUntil, which CallRecent leaves to be less than a slot, that needs one correct and timely node.
 	IsCurrent bool `json:"is_current"`
 }
 
@@ -67,7 +66,7 @@ type freshnessChecker struct {
 	clock SlotClock // Nil for the system clock.
 	// emptyRange is from the latest verified proof that closes more slots than its block's position implies.
 	emptyRange       provedRange
-	highestPosition  types.Position // Of any verified proof.
+	highestPosition  types.Position // Of any verified proof, or from AddProvedPosition.
 	version1EndSlot  int64
 	hasVersion1Ended bool
 }
@@ -121,10 +120,16 @@ func (c *freshnessChecker) addProof(proved provedRange) {
 	}
 }
 
-func (c *freshnessChecker) getHighestPosition() types.Position {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.highestPosition
+// GetProvedPosition returns the highest position that the verifier knows to be finalized. No answer to a user may be older.
+func (v *Verifier) GetProvedPosition() types.Position {
+	v.freshness.mutex.Lock()
+	defer v.freshness.mutex.Unlock()
+	return v.freshness.highestPosition
+}
+
+// AddProvedPosition raises GetProvedPosition to that of a block which the caller has proved earlier, and stored.
+func (v *Verifier) AddProvedPosition(position types.Position) {
+	v.freshness.addProof(provedRange{source: position})
 }
 
 func (c *freshnessChecker) getFreshness(position types.Position, requestTime time.Time) Freshness {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -17,55 +15,66 @@ var ErrNotCurrent = errors.New("the answer may be outdated")
 // firstProofInterval starts the polling for a block that a node has already, which is final within a few round trips.
 const firstProofInterval = 10 * time.Millisecond
 
-// proofWaiter is Pool.WaitForCurrentProof or Pool.waitForRecentProof.
-type proofWaiter func(ctx context.Context, requestTime time.Time) (types.Position, error)
-
 // errLacksBlock is no failure of a node: with several segments a slot, healthy nodes are often one apart.
 var errLacksBlock = errors.New("wait for the node, or add one that is current")
 
-// CallCurrent is Call for a question about the finalized chain as it is now. It waits up to GetProofTimeout for a current proof, and
-// then takes the answer of a node that has reached it. call returns its answer, and the position of the proved block at which that is true.
-//
-// Without a current proof, it returns the answer at the highest proved block, and an error with ErrNotCurrent and ErrInconclusive.
-func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, types.Position, error)) (T, Freshness, error) {
-	return callAtProof(ctx, p, time.Now(), p.WaitForCurrentProof, call)
+// CallAt is Call for a read that ends at the node's finalized block. call returns its answer, and the position of the proved block at
+// which that is true. An answer before minPosition fails with ErrInconclusive. So does one before the proof of a node that lacked
+// the data, which a stale node would otherwise hide. Pass Verifier.GetProvedPosition as minPosition for an answer to a user.
+func CallAt[T any](ctx context.Context, p *Pool, minPosition types.Position, call func(*Client) (T, types.Position, error)) (T, error) {
+	return Call(ctx, p, func(client *Client) (T, error) {
+		deadline := time.Now().Add(maxSegmentLag)
+		for interval := firstProofInterval; ; interval *= 2 {
+			result, position, err := call(client)
+			if isMissingData(err) {
+				minPosition = types.MaxPosition(minPosition, p.options.Verifier.GetProvedPosition())
+			}
+			if err != nil || !position.IsBefore(minPosition) {
+				return result, err
+			}
+			// A watched pool verifies other nodes' proofs a moment before its own node has them, which is no reason for a failover.
+			if !p.watcher.isRunning() || !p.IsSelected(client) || time.Now().After(deadline) || Sleep(ctx, interval) != nil {
+				return result, fmt.Errorf("%w: %s answers as of position=%d, expected at least %d; %w",
+					ErrInconclusive, client.URL(), position, minPosition, errLacksBlock)
+			}
+		}
+	})
 }
 
-// CallRecent is CallCurrent, but does not wait for the request's slot to close unless Options.RequiresClosedSlot is set. It takes a proof
-// of that slot that reaches every head that the sampled nodes report, and every proof that the verifier has seen.
-// If all of them are behind, the answer lacks up to a slot's segments. So do not conclude from it that something has not happened.
-func CallRecent[T any](ctx context.Context, p *Pool, call func(*Client) (T, types.Position, error)) (T, Freshness, error) {
-	return callAtProof(ctx, p, time.Now(), p.waitForRecentProof, call)
-}
-
-func callAtProof[T any](
-	ctx context.Context, p *Pool, requestTime time.Time, waitForProof proofWaiter, call func(*Client) (T, types.Position, error),
-) (result T, freshness Freshness, err error) {
-	required, waitError := waitForProof(ctx, requestTime)
+// CallCurrent is CallAt for a question about the finalized chain as it is now. It waits up to GetProofTimeout for a current proof, and
+// then takes the answer of a node that has reached it. Without one, it returns the answer at the highest proved block, and an error with
+// ErrNotCurrent and ErrInconclusive. It returns a negative answer only as an AbsenceError with a current proof, and otherwise ErrInconclusive.
+func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, types.Position, error)) (result T, freshness Freshness, err error) {
+	requestTime := time.Now()
+	_, waitError := p.WaitForCurrentProof(ctx, requestTime)
 	if waitError != nil && !errors.Is(waitError, ErrInconclusive) {
 		return result, freshness, waitError
 	}
-	callNode := func(client *Client) (result T, err error) {
+	var absence *AbsenceError
+	callNode := func(client *Client) (T, types.Position, error) {
 		result, position, err := call(client)
-		if err != nil {
-			return result, err
+		if absence, _ = errors.AsType[*AbsenceError](err); absence != nil {
+			position, err = absence.Position, nil
 		}
 		freshness = p.GetFreshness(position, requestTime)
-		if position.IsBefore(required) && !freshness.IsCurrent {
-			return result, fmt.Errorf("%w: %s answers as of position=%d, expected at least %d; %w",
-				ErrInconclusive, client.URL(), position, required, errLacksBlock)
-		}
-		// A proof that was current stays so when the answer is later, although that may be ahead of the clock.
-		freshness.IsCurrent = freshness.IsCurrent || waitError == nil
-		return result, nil
+		return result, position, err
 	}
+	minPosition := p.options.Verifier.GetProvedPosition()
 	err = p.retryInconclusive(ctx, firstProofInterval, func() (err error) {
-		result, err = Call(ctx, p, callNode)
+		result, err = CallAt(ctx, p, minPosition, callNode)
 		return err
 	})
+	// A proof that was current stays so when the answer is later, although that may be ahead of the clock.
+	freshness.IsCurrent = freshness.IsCurrent || waitError == nil
 	switch {
+	case errors.Is(err, ErrNotFound):
+		return *new(T), Freshness{}, fmt.Errorf("%w: a node's 404 proves nothing: %s", ErrInconclusive, err.Error())
 	case err != nil:
 		return *new(T), Freshness{}, err
+	case absence != nil && freshness.IsCurrent:
+		return result, freshness, absence
+	case absence != nil:
+		return result, freshness, fmt.Errorf("%w\nthe answer at %s, which a later block may have changed: %s", waitError, freshness.FormatFinality(), absence.Error())
 	case !freshness.IsCurrent:
 		return result, freshness, fmt.Errorf("%w: it is true as of %s: %w", ErrNotCurrent, freshness.FormatFinality(), waitError)
 	}
@@ -78,84 +87,42 @@ func (p *Pool) WaitForCurrentProof(ctx context.Context, requestTime time.Time) (
 	if p.options.Verifier == nil {
 		return types.Position{}, ErrNoVerifier
 	}
-	return p.waitForProof(ctx, requestTime, func(types.Position) bool { return false })
-}
-
-// waitForRecentProof is the wait of CallRecent. A node that reports a false head delays it only until the slot is closed.
-func (p *Pool) waitForRecentProof(ctx context.Context, requestTime time.Time) (types.Position, error) {
-	if p.options.Verifier == nil || p.options.RequiresClosedSlot {
-		return p.WaitForCurrentProof(ctx, requestTime)
-	}
-	listHeads := sync.OnceValue(func() []types.Position {
-		return querySample(ctx, p, nil, func(ctx context.Context, client *Client) (types.Position, error) {
-			head, err := client.GetHeader(ctx, Head)
-			return head.Header.Position, err
-		})
-	})
-	return p.waitForProof(ctx, requestTime, func(position types.Position) bool {
-		return position.IsSegment() && int64(position.GetSlot()) == p.getSlotAt(requestTime) &&
-			!slices.ContainsFunc(listHeads(), position.IsBefore) && !position.IsBefore(p.options.Verifier.freshness.getHighestPosition())
-	})
-}
-
-// waitForProof is WaitForCurrentProof, and also ends at a proved position for which isSufficient returns true.
-func (p *Pool) waitForProof(ctx context.Context, requestTime time.Time, isSufficient func(types.Position) bool) (types.Position, error) {
 	// A sample ignores failures, so this call is what reports a refused token or an invalid proof.
 	header, err := Call(ctx, p, func(client *Client) (types.BlockHeader, error) {
 		return p.options.Verifier.GetFinalizedHeader(ctx, client)
 	})
-	if err != nil || isSufficient(header.Position) {
+	if err != nil {
 		return header.Position, err
 	}
 	coverage := Coverage{RequestTime: requestTime, FinalizedPosition: header.Position}
-	err = p.retryInconclusive(ctx, firstProofInterval, func() error {
+	checkNodes := func() error {
 		highest, err := p.checkEnd(ctx, coverage)
 		if !highest.IsAfter(coverage.FinalizedPosition) {
 			return err
 		}
 		coverage.FinalizedPosition = highest
-		if isSufficient(highest) {
-			return nil
-		}
 		return p.checkProof(ctx, coverage)
-	})
+	}
+	if p.options.SkipsProofWait {
+		err = checkNodes()
+	} else {
+		err = p.retryInconclusive(ctx, firstProofInterval, checkNodes)
+	}
 	return coverage.FinalizedPosition, err
 }
 
-// GetAccount returns a proved account as it is now, by CallRecent. With ErrNotCurrent, the account is as of its Freshness.
+// GetAccount returns a proved account as it is now, by CallCurrent. With ErrNotCurrent, the account is as of its Freshness.
 // It returns ErrNotFound only with a current proof, and otherwise ErrInconclusive.
 func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
-	requestTime := time.Now()
-	account, err := p.getAccountAtProof(ctx, index, requestTime, p.waitForRecentProof)
-	if errors.Is(err, ErrNotFound) && !p.IsCurrent(account.Position, requestTime) {
-		return p.getAccountAtProof(ctx, index, requestTime, p.WaitForCurrentProof)
-	}
+	account, freshness, err := CallCurrent(ctx, p, func(client *Client) (Account, types.Position, error) {
+		account, err := p.options.Verifier.GetAccount(ctx, client, index)
+		return account, account.Position, err
+	})
+	account.Freshness = freshness
 	return account, err
 }
 
-// GetCurrentAccount is GetAccount by CallCurrent. Use it to conclude that a nonce is unused.
+// GetCurrentAccount is GetAccount.
 func (p *Pool) GetCurrentAccount(ctx context.Context, index uint64) (Account, error) {
-	return p.getAccountAtProof(ctx, index, time.Now(), p.WaitForCurrentProof)
-}
-
-func (p *Pool) getAccountAtProof(ctx context.Context, index uint64, requestTime time.Time, waitForProof proofWaiter) (Account, error) {
-	replay, freshness, err := callAtProof(ctx, p, requestTime, waitForProof, func(client *Client) (*accountReplay, types.Position, error) {
-		replay, err := p.options.Verifier.replayAccount(ctx, client, index, nil)
-		if err != nil {
-			return nil, types.Position{}, err
-		}
-		return replay, replay.Position, nil
-	})
-	if err != nil && !errors.Is(err, ErrNotCurrent) {
-		return Account{}, err
-	}
-	account, absenceError := replay.getAccount(freshness)
-	switch {
-	case absenceError == nil:
-		return account, err
-	case freshness.IsCurrent:
-		return account, absenceError
-	}
-	return account, fmt.Errorf("%w: account=%d did not exist at %s, and no later proof is known; wait for finality, or add a node that is current",
-		ErrInconclusive, index, freshness.FormatFinality())
+	return p.GetAccount(ctx, index)
 }

@@ -108,15 +108,10 @@ func TestSlowClockGivesNoCurrentAnswer(t *testing.T) {
 	})
 }
 
-func TestStrictAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
+func TestAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
 	for name, getAccount := range map[string]func(*testing.T, *sdktest.Network) (sdk.Account, error){
-		"GetCurrentAccount": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
-			return newSystemClockPool(network).GetCurrentAccount(t.Context(), 1)
-		},
-		"RequiresClosedSlot": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
-			pool, err := sdk.NewPool([]string{network.Nodes[0].URL()}, sdk.Options{Transport: network, Verifier: newVerifier(t, network), RequiresClosedSlot: true})
-			requireNoError(t, err)
-			return pool.GetAccount(t.Context(), 1)
+		"account": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
+			return newSystemClockPool(network).GetAccount(t.Context(), 1)
 		},
 		"unknown account": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
 			account, err := newSystemClockPool(network).GetAccount(t.Context(), sdktest.AccountCount)
@@ -162,20 +157,37 @@ func newOpenSlot(delay time.Duration) (network, lagging *sdktest.Network, pool *
 	return network, lagging, pool
 }
 
-func TestRecentAnswerDoesNotWaitForTheNextSlot(t *testing.T) {
+// Nodes that are not asked may have finalized a further segment.
+func TestProofInTheOpenSlotIsNotCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, _, pool := newOpenSlot(0)
-		startTime := time.Now()
 		account, accountError := pool.GetAccount(t.Context(), 1)
-		_, _, feedError := readWholeFeed(t, pool)
-		requireNoError(t, errors.Join(accountError, feedError))
-		if elapsed := time.Since(startTime); elapsed > 0 || !account.IsCurrent || !account.CompleteUntil.Equal(startTime.Add(-time.Second)) {
-			t.Errorf("account=%+v after %s, expected a current one at once, complete until the slot's start", account, elapsed)
+		if !errors.Is(accountError, sdk.ErrNotCurrent) || account.IsCurrent {
+			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent", account, accountError)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		_, _, pool := newOpenSlot(0)
+		if _, _, err := readWholeFeed(t, pool); !errors.Is(err, sdk.ErrNotCurrent) {
+			t.Errorf("the feed gives error=%v, expected ErrNotCurrent", err)
 		}
 	})
 }
 
-func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
+func TestSkippedProofWaitGivesAMarkedAnswerAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _, _ := newOpenSlot(0)
+		pool, err := sdk.NewPool([]string{network.Nodes[0].URL()}, sdk.Options{Transport: network, Verifier: newVerifier(t, network), SkipsProofWait: true})
+		requireNoError(t, err)
+		startTime := time.Now()
+		account, err := pool.GetAccount(t.Context(), 1)
+		if elapsed := time.Since(startTime); elapsed > 0 || !errors.Is(err, sdk.ErrNotCurrent) || !account.CompleteUntil.Equal(startTime.Add(-time.Second)) {
+			t.Errorf("account=%+v and error=%v after %s, expected ErrNotCurrent at once, complete until the slot's start", account, err, elapsed)
+		}
+	})
+}
+
+func TestAnswerReachesTheHeadOfAnyNode(t *testing.T) {
 	for name, readPayment := range map[string]func(*testing.T, *sdk.Pool) (bool, error){
 		"account": func(t *testing.T, pool *sdk.Pool) (bool, error) {
 			account, err := pool.GetAccount(t.Context(), 1)
@@ -191,6 +203,10 @@ func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
 			submitTransfers(t, network, network.Nodes[1].NewClient(), 7)
 			network.AddSegment()
 			time.AfterFunc(time.Second, network.FinalizeHead)
+			time.AfterFunc(5*time.Second, func() {
+				network.AddBlock()
+				network.FinalizeHead()
+			})
 			if hasPayment, err := readPayment(t, pool); err != nil || !hasPayment {
 				t.Errorf("%s: error=%v and hasPayment=%t, expected the payment in the head of node 1", name, err, hasPayment)
 			}
@@ -198,7 +214,7 @@ func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
 	}
 }
 
-func TestRecentAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
+func TestAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, _, pool := newOpenSlot(0)
 		network.AddSegment()
@@ -206,8 +222,8 @@ func TestRecentAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
 		_, err := pool.GetVerifier().GetFinalizedHeader(t.Context(), network.Nodes[1].NewClient())
 		requireNoError(t, err)
 		network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
-		if account, err := pool.GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrNotCurrent) {
-			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent", account, err)
+		if account, err := pool.GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrInconclusive) || account.Finalized {
+			t.Errorf("account=%+v and error=%v, expected only ErrInconclusive", account, err)
 		}
 	})
 }

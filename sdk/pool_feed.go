@@ -13,12 +13,22 @@ import (
 // GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive while the nodes may yet learn the member or fetch the history.
 func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (page FeedPage, err error) {
 	requestTime := time.Now()
+	var partial *FeedPage // It is from a node that is behind, and that may be the only one with those blocks.
+	readPage := func(c *Client) (FeedPage, types.Position, error) {
+		page, err := p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
+		if err == nil && page.NextCursor.Compare(cursor) > 0 {
+			partial = new(page)
+			partial.IsComplete = false
+		}
+		return page, page.FinalizedPosition, err
+	}
 	err = p.RetryInconclusive(ctx, func() (err error) {
-		page, err = Call(ctx, p, func(c *Client) (FeedPage, error) {
-			return p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
-		})
-		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
-			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedPosition: unknown.table.position}), error(unknown))
+		page, err = CallAt(ctx, p, p.options.Verifier.GetProvedPosition(), readPage)
+		if err != nil && partial != nil {
+			page, err = *partial, nil
+		}
+		if unknown, ok := errors.AsType[*AbsenceError](err); ok {
+			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedPosition: unknown.Position}), error(unknown))
 		}
 		return err
 	})
@@ -27,15 +37,15 @@ func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, li
 
 // ReadFeed passes the pages of a member's feed to handle, from cursor to the end of the finalized chain, and returns the cursor after
 // the last page that handle accepted. Each page is proved to be complete, and a page that fails is read from the next node.
-// It ends with a page that IsCurrent for the time of the call, as in CallRecent, or, after GetProofTimeout without a current proof, with ErrNotCurrent.
+// It ends with a page that IsCurrent for the time of the call, as in CallCurrent, or, after GetProofTimeout without a current proof, with ErrNotCurrent.
 func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
 	requestTime := time.Now()
 	var freshness Freshness
-	isSufficient := func(types.Position) bool { return false }
+	hasCurrentProof := false
 	readPages := func() (err error) {
 		cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {
 			page.Freshness = p.GetFreshness(page.FinalizedPosition, requestTime)
-			page.IsCurrent = page.IsCurrent || isSufficient(page.FinalizedPosition)
+			page.IsCurrent = page.IsCurrent || hasCurrentProof && page.IsComplete
 			freshness = page.Freshness
 			return handle(page)
 		})
@@ -44,39 +54,18 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 	if err := readPages(); err != nil || freshness.IsCurrent {
 		return cursor, err
 	}
-	required, waitError := p.waitForRecentProof(ctx, requestTime)
+	_, waitError := p.WaitForCurrentProof(ctx, requestTime)
 	if waitError != nil && !errors.Is(waitError, ErrInconclusive) {
 		return cursor, waitError
 	}
-	isSufficient = func(position types.Position) bool { return waitError == nil && !position.IsBefore(required) }
-	if err := p.selectNodeAt(ctx, required); err != nil {
+	hasCurrentProof = waitError == nil
+	if err := readPages(); err != nil || freshness.IsCurrent {
 		return cursor, err
 	}
-	if err := readPages(); err != nil {
-		return cursor, err
-	}
-	if !freshness.IsCurrent {
-		cause := cmp.Or(waitError, fmt.Errorf("%w: the node has not served the proved block at position=%d; repeat the request", ErrInconclusive, required))
-		return cursor, fmt.Errorf("%w: the feed is complete up to %s, and may lack later transfers: %w", ErrNotCurrent, freshness.FormatFinality(), cause)
-	}
-	return cursor, nil
+	return cursor, fmt.Errorf("%w: the feed is complete up to %s, and may lack later transfers: %w", ErrNotCurrent, freshness.FormatFinality(), waitError)
 }
 
-// selectNodeAt moves the pool to a node that proves the block at position or a later one.
-func (p *Pool) selectNodeAt(ctx context.Context, position types.Position) error {
-	return p.retryInconclusive(ctx, firstProofInterval, func() error {
-		_, err := Call(ctx, p, func(client *Client) (types.BlockHeader, error) {
-			header, err := p.options.Verifier.GetFinalizedHeader(ctx, client)
-			if err == nil && header.Position.IsBefore(position) {
-				err = fmt.Errorf("%w: %s proves position=%d, expected at least %d; %w", ErrInconclusive, client.URL(), header.Position, position, errLacksBlock)
-			}
-			return header, err
-		})
-		return err
-	})
-}
-
-// readFeedPages reads to the end of the current node's finalized chain.
+// readFeedPages reads to the end of a node's finalized chain, and at least to Verifier.GetProvedPosition.
 func (p *Pool) readFeedPages(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
 	for {
 		page, err := p.GetFeedPage(ctx, member, cursor, MaxBatchSize)

@@ -44,6 +44,12 @@ type watcher struct {
 	headPosition, finalizedPosition atomic.Uint64
 }
 
+func (w *watcher) isRunning() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stop != nil
+}
+
 func (w *watcher) publishEvent(event Event) {
 	switch event.Topic {
 	case TopicHead:

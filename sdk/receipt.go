@@ -106,17 +106,24 @@ func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.Tran
 
 // GetReceiptAt is GetReceipt for the block and the index of status, such as an outbox has. It spares the search of Options.Archive.
 func (v *Verifier) GetReceiptAt(ctx context.Context, client *Client, id types.TransferID, status TransferStatus) ([]byte, FeedItem, error) {
-	receipt, err := v.buildReceipt(ctx, client, status)
+	var proven FeedItem
+	encoded, err := TrySources(ctx, client, func(ctx context.Context) ([]byte, error) {
+		receipt, err := v.buildReceipt(ctx, client, status)
+		if err != nil {
+			return nil, err
+		}
+		encoded := ssz.MarshalUnchecked(receipt)
+		proven, _, err = v.verifyReceiptProofs(encoded) // VerifyRecord has confirmed the record of a retired set.
+		if err == nil && proven.ID != id {
+			err = fmt.Errorf("it proves id=%s, expected %s", proven.ID, id)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the data of %s gives an invalid receipt: %w", client.URL(), err)
+		}
+		return encoded, nil
+	})
 	if err != nil {
 		return nil, FeedItem{}, err
-	}
-	encoded := ssz.MarshalUnchecked(receipt)
-	proven, _, err := v.verifyReceiptProofs(encoded) // buildReceipt has confirmed the record of a retired set.
-	if err == nil && proven.ID != id {
-		err = fmt.Errorf("it proves id=%s, expected %s", proven.ID, id)
-	}
-	if err != nil {
-		return nil, FeedItem{}, fmt.Errorf("the data of %s gives an invalid receipt: %w", client.URL(), err)
 	}
 	return encoded, proven, nil
 }
@@ -137,11 +144,6 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, status Tran
 	handoffs, err := v.VerifyRecord(ctx, client, record)
 	if err != nil {
 		return nil, err
-	}
-	if record.SetNumber < v.GetPin().SetNumber {
-		if err := v.CheckAncestry(ctx, client, newBlockID(record.SourceHeader)); err != nil {
-			return nil, err
-		}
 	}
 	// With the block itself as the source, it builds only the branches in that block.
 	receipt, err := proofs.BuildReceiptFromPart(v.chain, handoffs,

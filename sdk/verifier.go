@@ -69,17 +69,26 @@ func newVerifier(chain consensus.Chain, genesis *genesisState) *Verifier {
 // GetGenesisVersion returns the protocol version with which the chain began.
 func (v *Verifier) GetGenesisVersion() uint64 { return v.genesis.manifest.Core.GetVersion(0) }
 
-// VerifyRecord verifies record, and returns the handoffs before its set.
+// VerifyRecord proves that the source of record is finalized, and returns the handoffs before its set. A retired set can sign any
+// past, so it first learns the node's latest set, and accepts an earlier one's source only as an ancestor of that set's block.
 func (v *Verifier) VerifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
+	if _, err := v.GetFinalizedHeader(ctx, client); err != nil {
+		return types.Handoffs{}, err
+	}
 	if err := v.readHandoffs(ctx, client, record.SetNumber); err != nil {
 		return types.Handoffs{}, err
 	}
 	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if err := v.acceptRecord(record); err != nil {
+	err := v.acceptRecord(record)
+	handoffs, isRetired := types.Handoffs{Records: slices.Clip(v.handoffs[:record.SetNumber])}, record.SetNumber < v.pin.SetNumber
+	v.mutex.Unlock()
+	if err == nil && isRetired {
+		err = v.CheckAncestry(ctx, client, newBlockID(record.SourceHeader))
+	}
+	if err != nil {
 		return types.Handoffs{}, err
 	}
-	return types.Handoffs{Records: slices.Clip(v.handoffs[:record.SetNumber])}, nil
+	return handoffs, nil
 }
 
 // verifySource proves that the source of record is finalized. Each node has its own aggregate for

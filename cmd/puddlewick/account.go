@@ -1,13 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -55,16 +56,18 @@ func newAccountShowCommand() *cobra.Command {
 
 // getHeadAccount returns a node's unproved head account, with the Freshness of that node's finalized block.
 func getHeadAccount(ctx context.Context, nodes *sdk.Pool, index uint64) (sdk.Account, error) {
-	account, freshness, err := governance.CallAtFinality(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) {
-		return client.GetHeadAccount(ctx, index)
-	})
-	if errors.Is(err, sdk.ErrNotFound) { // A node's statement does not show that.
-		_, provedError := nodes.GetAccount(ctx, index)
-		if provedError == nil || errors.Is(provedError, sdk.ErrNotCurrent) {
-			return sdk.Account{}, fmt.Errorf("account=%d is finalized, but the nodes' heads lack it; repeat the command with --state finalized", index)
+	verifier := nodes.GetVerifier()
+	account, freshness, err := sdk.CallCurrent(ctx, nodes, func(client *sdk.Client) (account sdk.Account, _ types.Position, _ error) {
+		finalized, err := verifier.GetFinalizedHeader(ctx, client)
+		if err == nil {
+			account, err = client.GetHeadAccount(ctx, index)
 		}
-		return sdk.Account{}, provedError
-	}
+		if errors.Is(err, sdk.ErrNotFound) { // A node's statement does not show that.
+			account, err = verifier.GetAccount(ctx, client, index)
+			err = cmp.Or(err, fmt.Errorf("%s proves account=%d, but its head lacks it", client.URL(), index))
+		}
+		return account, finalized.Position, err
+	})
 	account.Finalized, account.Freshness = false, freshness
 	return account, err
 }

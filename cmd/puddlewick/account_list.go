@@ -58,12 +58,6 @@ func newAccountListCommand() *cobra.Command {
 	return command
 }
 
-// memberKeys has the key of each account of a member. The member exists if it is below len(members).
-type memberKeys struct {
-	members []types.Member
-	keys    map[uint64]types.EdKey
-}
-
 // fetchMemberAccounts holds only the member's part of the state, and records its freshness.
 func (c *connection) fetchMemberAccounts(ctx context.Context, member uint64) ([]listedAccount, error) {
 	nodes, verifier, err := c.openVerifyingPool(0)
@@ -71,48 +65,37 @@ func (c *connection) fetchMemberAccounts(ctx context.Context, member uint64) ([]
 		return nil, err
 	}
 	defer nodes.Close()
-	readKeys := func(client *sdk.Client) (memberKeys, types.Position, error) {
+	var isActive bool
+	keys, freshness, err := sdk.CallCurrent(ctx, nodes, func(client *sdk.Client) (map[uint64]types.EdKey, types.Position, error) {
 		manifest, err := verifier.GetFinalizedManifest(ctx, client)
 		if err != nil {
-			return memberKeys{}, types.Position{}, err
+			return nil, types.Position{}, err
 		}
-		result, position := memberKeys{manifest.Core.Members, map[uint64]types.EdKey{}}, manifest.Core.Position
-		if member < uint64(len(result.members)) {
-			position, err = verifier.VisitKeys(ctx, client, member, func(account uint64, owner sdk.Owner) {
-				if owner.Member == member {
-					result.keys[account] = owner.PublicKey
-				}
-			})
+		core, keys := &manifest.Core, map[uint64]types.EdKey{}
+		if member >= uint64(len(core.Members)) {
+			return nil, core.Position, sdk.NewAbsenceError(core.Position, fmt.Errorf("%w: member=%d, expected an index below %d at finalized slot=%d",
+				sdk.ErrUnknownMember, member, len(core.Members), core.Position.GetSlot()))
 		}
-		if err == nil && position.IsBefore(manifest.Core.Position) {
-			err = fmt.Errorf("%s proves accounts at position=%d, expected at least its state's %d", client.URL(), position, manifest.Core.Position)
+		isActive = core.Members[member].IsActive
+		position, err := verifier.VisitKeys(ctx, client, member, func(account uint64, owner sdk.Owner) {
+			if owner.Member == member {
+				keys[account] = owner.PublicKey
+			}
+		})
+		if err == nil && position.IsBefore(core.Position) {
+			err = fmt.Errorf("%s proves accounts at position=%d, expected at least its state's %d", client.URL(), position, core.Position)
 		}
-		return result, position, err
-	}
-	result, freshness, err := sdk.CallRecent(ctx, nodes, readKeys)
-	if err == nil && member >= uint64(len(result.members)) {
-		result, freshness, err = sdk.CallCurrent(ctx, nodes, readKeys)
-	}
+		return keys, position, err
+	})
 	if err := c.recordFreshness(freshness, err); err != nil {
 		return nil, err
 	}
-	if member >= uint64(len(result.members)) {
-		return nil, c.describeUnknownMember(member, len(result.members))
-	}
-	if !result.members[member].IsActive { // Its accounts never change again, and its own nodes receive no later proof.
+	if !isActive { // Its accounts never change again, and its own nodes receive no later proof.
 		c.freshness.IsCurrent, c.notCurrentError = true, nil
 	}
-	accounts := make([]listedAccount, 0, len(result.keys))
-	for _, index := range slices.Sorted(maps.Keys(result.keys)) {
-		accounts = append(accounts, listedAccount{index, result.keys[index], c.freshness})
+	accounts := make([]listedAccount, 0, len(keys))
+	for _, index := range slices.Sorted(maps.Keys(keys)) {
+		accounts = append(accounts, listedAccount{index, keys[index], c.freshness})
 	}
 	return accounts, nil
-}
-
-// describeUnknownMember says that a member does not exist only after a current proof.
-func (c *connection) describeUnknownMember(member uint64, memberCount int) error {
-	if !c.freshness.IsCurrent {
-		return fmt.Errorf("%w: member=%d did not exist at %s, and no later proof is known", sdk.ErrInconclusive, member, c.freshness.FormatFinality())
-	}
-	return fmt.Errorf("%w: member=%d, expected an index below %d at %s", sdk.ErrUnknownMember, member, memberCount, c.freshness.FormatFinality())
 }

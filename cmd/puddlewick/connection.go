@@ -39,12 +39,12 @@ type connectionFlags struct {
 	outboxPath              string
 	ownNodeCount            int // As in sdk.Options.
 	allowHistoryGap         bool
-	requiresClosedSlot      bool
+	waitsForClosedSlot      bool
 }
 
 // addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
 func addNetworkFlags(command *cobra.Command) *connectionFlags {
-	flags := &connectionFlags{command: command}
+	flags := &connectionFlags{command: command, waitsForClosedSlot: true}
 	command.Flags().StringVar(&flags.devnetPath, "devnet", "", "`directory` of a development network; stands for the network, node, key and outbox options")
 	command.Flags().StringVar(&flags.networkPath, "network-dir", "", "`directory` with genesis.ssz and network.yaml")
 	command.MarkFlagsMutuallyExclusive("devnet", "network-dir")
@@ -69,11 +69,11 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	return flags
 }
 
-// addQueryFlags also defines --wait-for-closed-slot, for a command that reads with sdk.CallRecent.
+// addQueryFlags also defines --wait-for-closed-slot, for a command that reads with sdk.CallCurrent.
 func addQueryFlags(command *cobra.Command) *connectionFlags {
 	flags := addConnectionFlags(command)
-	command.Flags().BoolVar(&flags.requiresClosedSlot, "wait-for-closed-slot", false,
-		"wait for the next slot, so that the answer is current even if every node withholds the latest blocks")
+	command.Flags().BoolVar(&flags.waitsForClosedSlot, "wait-for-closed-slot", true,
+		"wait for the next slot, which proves the answer current; with =false it comes at once, usually marked as outdated")
 	return flags
 }
 
@@ -125,7 +125,7 @@ func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 		nodeURLs = []string{defaultNodeURL}
 	}
 	options, err := sdk.ReadOptions(c.getTokenPath(member), caPath)
-	options.GenesisRoot, options.OwnNodeCount, options.RequiresClosedSlot = c.network.GenesisRoot, c.ownNodeCount, c.requiresClosedSlot
+	options.GenesisRoot, options.OwnNodeCount, options.SkipsProofWait = c.network.GenesisRoot, c.ownNodeCount, !c.waitsForClosedSlot
 	if c.devnet != nil { // One operator runs all of its nodes.
 		options.OwnNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
 	}

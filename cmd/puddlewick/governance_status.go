@@ -73,7 +73,7 @@ It also lists the nodes that lack the latest version, among those of --node and 
 
 // fetchManifest returns the proved finalized manifest, or with sdk.Head the unproved head of the node that has served it.
 func fetchManifest(ctx context.Context, pool *sdk.Pool, id sdk.ID) (*types.StateManifest, sdk.Freshness, error) {
-	return sdk.CallRecent(ctx, pool, func(client *sdk.Client) (*types.StateManifest, types.Position, error) {
+	return sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (*types.StateManifest, types.Position, error) {
 		finalized, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
 		if err != nil {
 			return nil, types.Position{}, err

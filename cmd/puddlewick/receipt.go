@@ -170,7 +170,7 @@ func newReceiptPinCommand() *cobra.Command {
 			return err
 		}
 		// An old proof omits every later change of the set.
-		_, freshness, err := sdk.CallRecent(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, types.Position, error) {
+		_, freshness, err := sdk.CallCurrent(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, types.Position, error) {
 			header, err := verifier.GetFinalizedHeader(command.Context(), client)
 			return header, header.Position, err
 		})

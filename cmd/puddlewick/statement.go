@@ -126,35 +126,20 @@ func (c *connection) fetchStatements(ctx context.Context, request statement.Requ
 	build := func(client *sdk.Client) ([]paymentfile.Statement, types.Position, error) {
 		return statement.Build(ctx, c.network.Config, verifier, client, request)
 	}
-	buildNow := func(client *sdk.Client) ([]paymentfile.Statement, error) {
-		result, _, err := build(client)
-		return result, err
-	}
 	if !request.IsOpenEnded {
-		result, err = sdk.Call(ctx, nodes, buildNow)
-		// A period that ends in the present slot closes with the next proof.
-		isClosing := errors.Is(err, statement.ErrOpenPeriod) && request.FromSlot <= request.ToSlot && request.ToSlot <= c.getClockSlot()
-		if !isClosing && !errors.Is(err, sdk.ErrNotFound) {
+		result, err = sdk.Call(ctx, nodes, func(client *sdk.Client) ([]paymentfile.Statement, error) {
+			result, _, err := build(client)
+			return result, err
+		})
+		if _, isAbsence := errors.AsType[*sdk.AbsenceError](err); !isAbsence && !errors.Is(err, sdk.ErrNotFound) {
 			return result, err
 		}
 	}
 	result, freshness, err := sdk.CallCurrent(ctx, nodes, build)
-	switch {
-	case errors.Is(err, sdk.ErrNotFound) && request.Member == nil: // It needs a current proof.
-		if _, accountError := nodes.GetAccount(ctx, request.Account); accountError != nil && !errors.Is(accountError, sdk.ErrNotCurrent) {
-			return result, accountError
-		}
-		return result, fmt.Errorf("%w: a node lacks data of account=%d, which exists; repeat the command: %s", sdk.ErrInconclusive, request.Account, err.Error())
-	case request.IsOpenEnded:
-		return result, c.recordFreshness(freshness, err)
-	case errors.Is(err, sdk.ErrNotCurrent):
+	if !request.IsOpenEnded && errors.Is(err, sdk.ErrNotCurrent) {
 		return result, nil
 	}
-	return result, err
-}
-
-func (c *connection) getClockSlot() uint64 {
-	return uint64(max(c.network.Config.SlotAt(time.Now().UnixMilli()), 0))
+	return result, c.recordFreshness(freshness, err)
 }
 
 func readSavedState(bundlePath string, network *sdk.Network) (*statement.SavedState, error) {

@@ -16,15 +16,13 @@ func (c *connection) readBalances(ctx context.Context, accounts []uint64, minPos
 	defer nodes.Close()
 	var set *sdk.AccountSet
 	err = nodes.RetryInconclusive(ctx, func() (err error) {
-		set, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (*sdk.AccountSet, error) {
+		set, err = sdk.CallAt(ctx, nodes, minPosition, func(client *sdk.Client) (*sdk.AccountSet, types.Position, error) {
 			set, err := verifier.ReadAccounts(ctx, client, accounts)
-			if err == nil {
-				err = verifier.VisitBlocksAfter(ctx, client, set.Position, set.ApplyBlock)
+			if err != nil {
+				return nil, types.Position{}, err
 			}
-			if err == nil {
-				err = set.CheckPosition(minPosition)
-			}
-			return set, err
+			err = verifier.VisitBlocksAfter(ctx, client, set.Position, set.ApplyBlock)
+			return set, set.Position, err
 		})
 		return err
 	})

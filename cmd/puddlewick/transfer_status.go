@@ -51,14 +51,29 @@ func newTransferStatusCommand() *cobra.Command {
 }
 
 func (c *connection) getTransferStatus(ctx context.Context, id types.TransferID, wait string) (sdk.TransferStatus, error) {
-	nodes, _, err := c.openAccountPool(id.Sender())
+	nodes, verifier, err := c.openAccountPool(id.Sender())
 	if err != nil {
 		return sdk.TransferStatus{}, err
 	}
-	if wait == "" {
-		return queryTransfer(ctx, nodes, id, func() (sdk.TransferStatus, error) { return nodes.GetTransferStatus(ctx, id) })
+	if wait != "" {
+		return nodes.WaitForTransfer(ctx, id, wait == "finalized")
 	}
-	return nodes.WaitForTransfer(ctx, id, wait == "finalized")
+	status, err := queryTransfer(ctx, nodes, id, func() (sdk.TransferStatus, error) { return nodes.GetTransferStatus(ctx, id) })
+	if err != nil || status.Finalized {
+		return status, err
+	}
+	// A stale node calls a finalized transfer pending or included.
+	sample, err := nodes.SampleFinality(ctx)
+	if err != nil {
+		return status, err
+	}
+	return sdk.CallAt(ctx, nodes, sample.HighestPosition, func(client *sdk.Client) (status sdk.TransferStatus, _ types.Position, _ error) {
+		finalized, err := verifier.GetFinalizedHeader(ctx, client)
+		if err == nil {
+			status, err = verifier.GetTransferStatus(ctx, client, id)
+		}
+		return status, finalized.Position, err
+	})
 }
 
 // queryTransfer returns the sdk.ErrTransferNotFound of query only after a current proof that no finalized block has used id's nonce.
@@ -67,7 +82,7 @@ func queryTransfer[T any](ctx context.Context, nodes *sdk.Pool, id types.Transfe
 	if !errors.Is(err, sdk.ErrTransferNotFound) {
 		return result, err
 	}
-	sender, proofError := nodes.GetCurrentAccount(ctx, id.Sender())
+	sender, proofError := nodes.GetAccount(ctx, id.Sender())
 	if sender.IsCurrent && sender.Nonce <= id.Nonce() { // An account that does not exist has nonce 0.
 		return result, fmt.Errorf("%w\nno block up to %s has it", err, sender.FormatFinality())
 	}

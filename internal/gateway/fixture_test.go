@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -63,6 +64,7 @@ type testLimits struct {
 	Limits
 	queuedCount int
 	policy      *policy.File
+	outboxPath  string // Empty for a new file.
 }
 
 var defaultLimits = testLimits{Limits: DefaultLimits, queuedCount: DefaultMaxQueuedCount}
@@ -86,7 +88,7 @@ func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool
 	members := []uint64{member}
 	outboxOptions := outbox.Options{Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount}
 	ApplyPolicy(limits.policy, &outboxOptions)
-	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outboxOptions)
+	box, err := outbox.Open(cmp.Or(limits.outboxPath, filepath.Join(t.TempDir(), "outbox.db")), outboxOptions)
 	requireNoError(t, err)
 	t.Cleanup(func() { box.Close() })
 	mapping, err := paymentfile.ReadMapping(strings.NewReader("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\nCCCCDEFF,2\nAAAADEFF002,4\n"))

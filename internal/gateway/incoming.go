@@ -81,16 +81,20 @@ func (g *Gateway) readCredits(ctx context.Context, query creditQuery, cursor sdk
 	case isWaiting:
 		return g.waitForCredit(ctx, query, page.NextCursor)
 	}
-	err = g.Nodes.RetryInconclusive(ctx, func() (err error) {
+	err = g.Nodes.RetryInconclusive(ctx, func() error {
 		if err := g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: query.receivedAt, FinalizedPosition: page.FinalizedPosition}); err == nil {
 			page.IsComplete, page.IsCurrent = true, true
 			return nil
 		}
-		page, isAtEnd, err = g.readCreditPage(ctx, query, page.NextCursor)
-		if err == nil && len(page.Data) == 0 && isAtEnd && !page.IsCurrent {
+		next, isAtEnd, err := g.readCreditPage(ctx, query, page.NextCursor)
+		if err != nil {
+			return err // page keeps the cursor.
+		}
+		page = next
+		if len(page.Data) == 0 && isAtEnd && !page.IsCurrent {
 			return sdk.ErrInconclusive
 		}
-		return err
+		return nil
 	})
 	if errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil { // The page says that it is old.
 		return page, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -60,16 +61,23 @@ func (g *Gateway) readPosition(request *http.Request, indices []uint64, member *
 	}
 	ctx, cancel := g.withProofTimeout(request.Context())
 	defer cancel()
-	var currentPosition, queuePosition types.Position
-	if needsCurrentProof {
-		currentPosition, err = g.Nodes.WaitForCurrentProof(ctx, receivedAt)
-	}
 	var queued map[uint64]outbox.QueuedSum
-	if err == nil {
-		queued, queuePosition, err = g.Outbox.SumQueued(ctx)
+	read := func() (err error) {
+		if needsCurrentProof {
+			_, err = g.Nodes.WaitForCurrentProof(ctx, receivedAt)
+		}
+		if err == nil {
+			queued, _, err = g.Outbox.SumQueued(ctx)
+		}
+		if err == nil {
+			err = g.balances.Refresh(ctx)
+		}
+		return err
 	}
-	if err == nil {
-		err = g.balances.Refresh(ctx, types.MaxPosition(currentPosition, queuePosition))
+	err = read()
+	if err == nil && !needsCurrentProof && len(indices) > 0 && !g.balances.IsOpened(slices.Max(indices)) { // A later block may have opened it.
+		needsCurrentProof = true
+		err = read()
 	}
 	if err != nil {
 		return position, nil, err
@@ -99,7 +107,8 @@ func (g *Gateway) readPosition(request *http.Request, indices []uint64, member *
 
 // readBalances implements paymentbatch.BalanceReader.
 func (g *Gateway) readBalances(ctx context.Context, indices []uint64, minPosition types.Position) (map[uint64]uint64, error) {
-	if err := g.balances.Refresh(ctx, minPosition); err != nil {
+	g.Nodes.GetVerifier().AddProvedPosition(minPosition)
+	if err := g.balances.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	snapshot, err := g.balances.GetSnapshot(indices)

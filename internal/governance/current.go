@@ -9,10 +9,10 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// CallAtFinality is sdk.CallRecent for an answer that has no proof of its own, such as a head state. It asks a node that proves the
+// CallAtFinality is sdk.CallCurrent for an answer that has no proof of its own, such as a head state. It asks a node that proves the
 // required block, and so keeps out a node that is behind, but not one that lies. pool needs a verifier.
 func CallAtFinality[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (T, sdk.Freshness, error) {
-	return sdk.CallRecent(ctx, pool, addProvedPosition(ctx, pool, call))
+	return sdk.CallCurrent(ctx, pool, addProvedPosition(ctx, pool, call))
 }
 
 func addProvedPosition[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) func(*sdk.Client) (T, types.Position, error) {

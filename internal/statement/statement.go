@@ -53,6 +53,7 @@ var ErrNoAccounts = errors.New("no account")
 
 // Build returns the statements for a period of closed slots, by ascending account, and the position of the node's finalized block.
 // For all of them together it reads the blocks of the period once, and those between the period and the nearest proved state.
+// An open period, an unknown account and a member without one give an sdk.AbsenceError.
 func Build(
 	ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request,
 ) ([]paymentfile.Statement, types.Position, error) {
@@ -73,8 +74,9 @@ func Build(
 		return nil, types.Position{}, err
 	}
 	if request.FromSlot > request.ToSlot || request.ToSlot > closedSlot {
-		return nil, types.Position{}, fmt.Errorf("%w: slots %d to %d, expected an ascending range that ends by %s, the last closed slot=%d",
-			ErrOpenPeriod, request.FromSlot, request.ToSlot, GetSlotTime(config, closedSlot).Format(time.RFC3339), closedSlot)
+		return nil, types.Position{}, sdk.NewAbsenceError(finalized.Position,
+			fmt.Errorf("%w: slots %d to %d, expected an ascending range that ends by %s, the last closed slot=%d",
+				ErrOpenPeriod, request.FromSlot, request.ToSlot, GetSlotTime(config, closedSlot).Format(time.RFC3339), closedSlot))
 	}
 	statements, err := b.buildFromNearestState(ctx, latest)
 	return statements, finalized.Position, err
@@ -112,7 +114,7 @@ func (b *builder) listAccounts(ctx context.Context, latest *sdk.CheckpointState,
 		}
 	}
 	if len(b.accounts) == 0 {
-		return fmt.Errorf("%w: member=%d has none at the finalized slot=%d", ErrNoAccounts, *b.Member, finalized.GetSlot())
+		return sdk.NewAbsenceError(finalized, fmt.Errorf("%w: member=%d has none at the finalized slot=%d", ErrNoAccounts, *b.Member, finalized.GetSlot()))
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -34,25 +33,31 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 		return nil
 	}
 	defer r.progress.notifyAll()
-	read := func(canSkip bool) error {
-		return r.callNode(ctx, func(client *sdk.Client) error {
-			unread := sdk.PositionRange{From: endOfChain, End: endOfChain}
-			err := r.updateState(ctx, func() {
-				for _, member := range r.options.Members {
-					unread.From = types.MinPosition(unread.From, getFirstUnread(r.store.GetMember(member).NextIncoming))
-				}
-			})
-			if err != nil {
-				return err
+	unread := sdk.PositionRange{From: endOfChain, End: endOfChain}
+	findUnread := func() error {
+		return r.updateState(ctx, func() {
+			unread.From = endOfChain
+			for _, member := range r.options.Members {
+				unread.From = types.MinPosition(unread.From, getFirstUnread(r.store.GetMember(member).NextIncoming))
 			}
-			return r.readRange(ctx, client, unread, canSkip)
 		})
 	}
-	err := read(false)
-	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		err = read(true)
+	read := func() error {
+		return r.callNodeAt(ctx, types.Position{}, func(client *sdk.Client) (types.Position, error) {
+			if err := findUnread(); err != nil {
+				return types.Position{}, err
+			}
+			return r.readRange(ctx, client, unread)
+		})
 	}
-	return err
+	if err := read(); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		return err
+	}
+	if err := findUnread(); err != nil {
+		return err
+	}
+	r.reportGapError(ctx, r.readAvailable(ctx, r.nodes.GetHistory(ctx), unread))
+	return read()
 }
 
 // readGaps reads as much of the gaps as any node or archive has.
@@ -64,73 +69,27 @@ func (r *incomingReader) readGaps(ctx context.Context) error {
 	}
 	slices.SortFunc(gaps, func(a, b sdk.PositionRange) int { return b.End.Compare(a.End) })
 	history := r.nodes.GetHistory(ctx)
-	earliest := types.NewPlainPosition(history.EarliestSlot)
 	for _, gap := range slices.Compact(gaps) {
-		if gap.End.IsAfter(earliest) {
-			err = errors.Join(err, r.readRetainedBlocks(ctx, gap))
-			gap.End = earliest
-		}
-		for _, archived := range history.ArchivedRanges {
-			err = errors.Join(err, r.readArchivedBlocks(ctx,
-				sdk.PositionRange{From: types.MaxPosition(gap.From, archived.From), End: types.MinPosition(gap.End, archived.End)}))
-		}
+		err = errors.Join(err, r.readAvailable(ctx, history, gap))
 	}
 	return err
 }
 
-// readRetainedBlocks reads gap, or else its part from which the history is continuous.
-func (r *incomingReader) readRetainedBlocks(ctx context.Context, gap sdk.PositionRange) error {
-	return r.callNode(ctx, func(client *sdk.Client) error {
-		err := r.readRange(ctx, client, gap, false)
-		if errors.Is(err, sdk.ErrHistoryUnavailable) {
-			err = r.readRange(ctx, client, gap, true)
-		}
-		return err
+// readAvailable reads the parts of unread that a source lists. Those are unproved, so a gap is stored only together with a proved block after it.
+func (r *incomingReader) readAvailable(ctx context.Context, history sdk.History, unread sdk.PositionRange) error {
+	return r.visitAvailable(ctx, history, unread, func(client *sdk.Client, part sdk.PositionRange) (types.Position, error) {
+		return r.readRange(ctx, client, part)
 	})
 }
 
-// readArchivedBlocks reads unread, which an archive covers.
-func (r *incomingReader) readArchivedBlocks(ctx context.Context, unread sdk.PositionRange) error {
-	if unread.IsEmpty() {
-		return nil
-	}
-	return r.callNode(ctx, func(client *sdk.Client) error {
-		if err := r.readRange(ctx, client, unread, false); !errors.Is(err, sdk.ErrHistoryUnavailable) {
-			return err
-		}
-		first, err := findFirstBlock(ctx, client, unread.From)
-		if err != nil || !first.IsBefore(unread.End) {
-			return err
-		}
-		return r.readRange(ctx, client, sdk.PositionRange{From: first, End: unread.End}, false)
-	})
-}
-
-// readRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
-// history or its archive does. That is unverified, so a gap is stored only together with a proved block after it.
-func (r *incomingReader) readRange(ctx context.Context, client *sdk.Client, unread sdk.PositionRange, canSkip bool) error {
+// readRange reads the part of unread that the node has finalized, and returns the node's finalized position.
+func (r *incomingReader) readRange(ctx context.Context, client *sdk.Client, unread sdk.PositionRange) (types.Position, error) {
 	finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
-	if err != nil {
-		return err
-	}
-	if canSkip {
-		next, err := client.FindHistoryStart(ctx, unread.From)
-		if err == nil {
-			unread.From, err = findFirstBlock(ctx, client, next)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	isBlockExpected := canSkip || unread.End != endOfChain
 	unread.End = types.MinPosition(unread.End, finalized.Position.GetSuccessor())
-	if unread.IsEmpty() && isBlockExpected {
-		return fmt.Errorf("%s: %w: it has no unread block before position=%d", client.URL(), sdk.ErrHistoryUnavailable, unread.End)
-	}
 	for err == nil && !unread.IsEmpty() {
 		unread.From, err = r.readBlocks(ctx, client, finalized, unread)
 	}
-	return err
+	return finalized.Position, err
 }
 
 // readBlocks returns the first position that it has not read.

@@ -17,9 +17,8 @@ type QueuedSum struct {
 // A payment that has left the queue is in a block up to finalized, so a balance from that position on accounts for it.
 func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finalized types.Position, _ error) {
 	sums := map[uint64]QueuedSum{}
-	var position types.Position // The function may still run after an error.
 	err := o.updateState(ctx, func() {
-		position = o.outgoing.finalized.Position
+		o.verifier.AddProvedPosition(o.store.GetFinalizedPosition())
 		for _, e := range o.payments.entries {
 			if sum := sums[e.Sender]; e.Amount > 0 {
 				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(e.Amount, math.MaxUint64-sum.Amount)}
@@ -29,5 +28,5 @@ func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finaliz
 	if err != nil {
 		return nil, finalized, err
 	}
-	return sums, position, nil
+	return sums, o.verifier.GetProvedPosition(), nil
 }

@@ -31,7 +31,10 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if n.getBehavior().IsDown {
 		panic(http.ErrAbortHandler)
 	}
-	n.router.ServeHTTP(writer, request)
+	n.network.mutex.Lock()
+	router := cmp.Or(n.frozen, n).router
+	n.network.mutex.Unlock()
+	router.ServeHTTP(writer, request)
 }
 
 func (n *Node) newRouter() *http.ServeMux {

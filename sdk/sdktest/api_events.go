@@ -10,7 +10,7 @@ import (
 
 // publishEvent needs the mutex. Every subscriber gets both topics.
 func (n *Node) publishEvent(topic sdk.Topic, header types.BlockHeader) {
-	if n.behavior.IsPaused || n.behavior.IsSyncing && topic == sdk.TopicHead {
+	if n.behavior.IsPaused || n.behavior.IsFrozen || n.behavior.IsSyncing && topic == sdk.TopicHead {
 		return
 	}
 	fields := object{"block": header.Root(), "state": header.StateRoot}

@@ -40,7 +40,7 @@ type Network struct {
 	// Archive is the sdk.Options.Archive of NewPool.
 	Archive *archive.Archive
 
-	mutex          sync.Mutex // Also guards the nodes.
+	mutex          *sync.Mutex // Also guards the nodes.
 	builder        *builder.Builder
 	chain          []consensus.Snapshot // From the genesis to the head.
 	finalizedIndex int
@@ -79,7 +79,7 @@ func New(options Options) *Network {
 	}
 	layout.SegmentIntervalMs = max(config.SlotDurationMs/segmentCount, 1)
 	b := builder.New(options.Seed, layout)
-	n := &Network{Chain: b.Chain, Genesis: b.Genesis, builder: b, chain: []consensus.Snapshot{b.Origin}}
+	n := &Network{Chain: b.Chain, Genesis: b.Genesis, mutex: new(sync.Mutex), builder: b, chain: []consensus.Snapshot{b.Origin}}
 	for index := range max(options.NodeCount, 1) {
 		n.Nodes = append(n.Nodes, newNode(n, index))
 	}

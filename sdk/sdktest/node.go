@@ -35,6 +35,8 @@ type Behavior struct {
 	IsBackfilling bool
 	// IsPartitioned reports that it reaches only a quarter of the stake. See also Network.GetSlotAt.
 	IsPartitioned bool
+	// IsFrozen keeps serving the chain as it was when this was set, as a node does that has lost its peers.
+	IsFrozen bool
 	// AlterResponse may replace the body of a successful response.
 	AlterResponse func(path string, body []byte) []byte
 }
@@ -49,6 +51,7 @@ type Node struct {
 	behavior    Behavior
 	held        map[uint64][]heldTransfer // By sender, in order of arrival.
 	subscribers map[chan []byte]bool
+	frozen      *Node // It serves the requests while Behavior.IsFrozen is set.
 }
 
 type heldTransfer struct {
@@ -71,7 +74,18 @@ func newNode(network *Network, index int) *Node {
 // SetBehavior replaces the node's failures.
 func (n *Node) SetBehavior(behavior Behavior) {
 	defer n.network.lock()()
+	if behavior.IsFrozen != n.behavior.IsFrozen {
+		n.frozen = nil
+		if behavior.IsFrozen {
+			network := *n.network
+			network.chain = slices.Clone(network.chain)
+			n.frozen = newNode(&network, n.index)
+		}
+	}
 	n.behavior = behavior
+	if n.frozen != nil {
+		n.frozen.behavior = behavior
+	}
 	if behavior.IsDown {
 		for subscriber := range n.subscribers {
 			close(subscriber)

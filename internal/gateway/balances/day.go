@@ -2,7 +2,6 @@ package balances
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -76,12 +75,9 @@ func (t *Tracker) backfillDay(ctx context.Context) error {
 		}
 		return err
 	}
-	err := t.callNode(ctx, func(ctx context.Context, client *sdk.Client) error {
-		_, err := t.options.Nodes.GetVerifier().VisitBlocks(ctx, client, current.unreadStart, current.unreadEnd, addBlock)
-		if err == nil && !current.isComplete() {
-			return fmt.Errorf("%s has not finalized the checkpoint at position=%d", client.URL(), current.unreadEnd)
-		}
-		return err
+	_, err := sdk.CallAt(ctx, t.options.Nodes, current.unreadEnd, func(client *sdk.Client) (struct{}, types.Position, error) {
+		finalized, err := t.options.Nodes.GetVerifier().VisitBlocks(ctx, client, current.unreadStart, current.unreadEnd, addBlock)
+		return struct{}{}, finalized, err
 	})
 	if err != nil && ctx.Err() == nil {
 		t.options.Logger.Warn("reading the day's first blocks failed, so its totals are unknown", "error", err)

@@ -74,7 +74,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { t.backfills.serveRequests(ctx, func() error { return t.backfillDay(ctx) }) })
-	goroutines.Go(func() { t.refreshes.serveRequests(ctx, func() error { return t.callNode(ctx, t.readBlocks) }) })
+	goroutines.Go(func() { t.refreshes.serveRequests(ctx, func() error { return t.readLatest(ctx) }) })
 	for ; ctx.Err() == nil; _ = sdk.Sleep(ctx, followInterval) {
 		t.mutex.Lock()
 		isLoaded := t.accounts != nil
@@ -87,8 +87,13 @@ func (t *Tracker) Run(ctx context.Context) error {
 	return nil
 }
 
-func (t *Tracker) callNode(ctx context.Context, call func(context.Context, *sdk.Client) error) error {
-	_, err := sdk.Call(ctx, t.options.Nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, call(ctx, client) })
+func (t *Tracker) readLatest(ctx context.Context) error {
+	_, err := sdk.CallAt(ctx, t.options.Nodes, t.options.Nodes.GetVerifier().GetProvedPosition(), func(client *sdk.Client) (struct{}, types.Position, error) {
+		if err := t.readBlocks(ctx, client); err != nil {
+			return struct{}{}, types.Position{}, err
+		}
+		return struct{}{}, t.accounts.Position, nil
+	})
 	return err
 }
 
@@ -127,20 +132,19 @@ func (t *Tracker) applyBlock(block sdk.Block) error {
 	return t.day.addBlock(block, t.accounts)
 }
 
-// Refresh returns when the tracker has every block that its node had finalized at the call, and that at minPosition. It needs Run.
-func (t *Tracker) Refresh(ctx context.Context, minPosition types.Position) error {
-	err := t.options.Nodes.RetryInconclusive(ctx, func() error {
-		if err := t.refreshes.waitForRun(ctx); err != nil {
-			return err
-		}
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		return t.accounts.CheckPosition(minPosition)
-	})
-	if err != nil {
+// Refresh returns when the tracker has every block that its node had finalized at the call, and that at sdk.Verifier.GetProvedPosition. It needs Run.
+func (t *Tracker) Refresh(ctx context.Context) error {
+	if err := t.options.Nodes.RetryInconclusive(ctx, func() error { return t.refreshes.waitForRun(ctx) }); err != nil {
 		return fmt.Errorf("read the balances: %w", err)
 	}
 	return nil
+}
+
+// IsOpened reports whether any member has the account with index, as of the last Refresh. An account never changes its member.
+func (t *Tracker) IsOpened(index uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.accounts != nil && index < t.accounts.AccountCount
 }
 
 // GetSnapshot returns those of indices that the members own, or for nil all their accounts. It makes no request.

@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -29,6 +30,11 @@ func (s *Store) applyMetadata(value *Metadata) {
 	}
 	for _, member := range value.Members {
 		s.members[member.Index] = member
+		lastRead := types.DecodePosition(max(types.MaxPosition(member.NextOutgoing, member.NextIncoming).Encode(), 1) - 1)
+		s.finalizedPosition = types.MaxPosition(s.finalizedPosition, lastRead)
+	}
+	for index := range value.Accounts {
+		s.finalizedPosition = types.MaxPosition(s.finalizedPosition, value.Accounts[index].Position)
 	}
 	for _, uetr := range value.Cancelled {
 		s.queue.ApplyCancellation(uetr)
@@ -47,6 +53,9 @@ func (s *Store) applyMetadata(value *Metadata) {
 
 // GetPin returns the strictest pin that was stored.
 func (s *Store) GetPin() sdk.Pin { return s.pin }
+
+// GetFinalizedPosition returns the position of the latest finalized block from which any process has stored something.
+func (s *Store) GetFinalizedPosition() types.Position { return s.finalizedPosition }
 
 // GetAccountCount returns a number of accounts that the finalized chain has at least.
 func (s *Store) GetAccountCount() uint64 { return s.accountCount }

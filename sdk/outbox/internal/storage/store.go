@@ -57,8 +57,10 @@ type Store struct {
 
 	accountCount uint64
 	pin          sdk.Pin
-	members      map[uint64]Member
-	accounts     map[uint64]*Account
+	// finalizedPosition is the highest in any record, account or read mark.
+	finalizedPosition types.Position
+	members           map[uint64]Member
+	accounts          map[uint64]*Account
 	// confirmedGaps has, by member, the last outgoing gap that every node had pruned.
 	confirmedGaps map[uint64]sdk.PositionRange
 }
@@ -284,6 +286,7 @@ func (s *Store) FindRecords(uetr sdk.UETR) (records []Record, err error) {
 }
 
 func (s *Store) applyRecord(r *Record) {
+	s.finalizedPosition = types.MaxPosition(s.finalizedPosition, r.Block.Position)
 	if r.AdvancesNonce {
 		account := s.GetAccount(r.Sender)
 		account.FinalizedNonce = r.ID.Nonce() + 1
