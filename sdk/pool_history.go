@@ -32,8 +32,8 @@ type History struct {
 	manifests  []*archive.Manifest
 }
 
-// GetHistory asks every node where its history starts.
-func (p *Pool) GetHistory(ctx context.Context) History {
+// GetNodeHistory is GetHistory without Options.Archive, whose server may take long to fail.
+func (p *Pool) GetNodeHistory(ctx context.Context) History {
 	history := History{EarliestSlot: math.MaxUint64}
 	p.visitProbes(ctx, p.nodes, func(result probe) bool {
 		if result.err != nil {
@@ -49,6 +49,12 @@ func (p *Pool) GetHistory(ctx context.Context) History {
 		return true
 	})
 	history.EarliestNodeSlot = findContinuousStart(history.nodeRanges)
+	return history
+}
+
+// GetHistory asks every node and archive which blocks it keeps.
+func (p *Pool) GetHistory(ctx context.Context) History {
+	history := p.GetNodeHistory(ctx)
 	if archives := p.nodes[0].client.archive; archives != nil {
 		var err error
 		history.manifests, err = archives.GetManifests(ctx)

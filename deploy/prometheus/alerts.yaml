@@ -252,6 +252,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The nodes will prune blocks that the archive {{ $labels.instance }} lacks in {{ $value }} slots; raise retain-epochs"
+      - record: network:puddlewick_finalized_slot:max2m
+        expr: max(max_over_time(puddlewick_finalized_slot[2m]))
+      - alert: PuddlewickArchiveNearPruning
+        # The rules above are silent without their inputs. This one is silent only with them, or while no file is due.
+        expr: |
+          puddlewick_archive_last_slot
+          unless (puddlewick_archive_earliest_node_slot >= 0 and on () network:puddlewick_finalized_slot:max2m)
+          unless scalar(network:puddlewick_finalized_slot:max2m) - puddlewick_archive_last_slot <= puddlewick_archive_file_slots
+        labels: {severity: critical, input: missing}
+        annotations:
+          summary: "The export {{ $labels.instance }} or Prometheus reaches no node, so the nodes may prune blocks that the archive lacks; see its log"
       - alert: PuddlewickArchiveIncomplete
         expr: puddlewick_archive_gaps + puddlewick_archive_damaged_files > 0
         for: 5m

@@ -362,6 +362,36 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: puddlewick-archive, instance: d}
             exp_annotations: {summary: "The archive export d does not answer, and the nodes go on pruning"}
+  # The export a reaches no node, b has no such metric, and c is healthy. After 10 minutes no node is scraped either.
+  - input_series:
+      - {series: 'puddlewick_finalized_slot{instance="n"}', values: '1010+10x10 stale'}
+      - {series: 'puddlewick_archive_last_slot{instance="a"}', values: '1000x14'}
+      - {series: 'puddlewick_archive_last_slot{instance="b"}', values: '1000x14'}
+      - {series: 'puddlewick_archive_last_slot{instance="c"}', values: '980+10x14'}
+      - {series: 'puddlewick_archive_earliest_node_slot{instance="a"}', values: '810 NaN NaN NaN NaN'}
+      - {series: 'puddlewick_archive_earliest_node_slot{instance="c"}', values: '810+10x14'}
+      - {series: 'puddlewick_archive_file_slots{instance="a"}', values: '32x14'}
+      - {series: 'puddlewick_archive_file_slots{instance="b"}', values: '32x14'}
+      - {series: 'puddlewick_archive_file_slots{instance="c"}', values: '32x14'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PuddlewickArchiveNearPruning, exp_alerts: []}
+      - eval_time: 3m
+        alertname: PuddlewickArchiveNearPruning
+        exp_alerts:
+          - &export_a
+            exp_labels: {severity: critical, instance: a, input: missing}
+            exp_annotations: {summary: "The export a or Prometheus reaches no node, so the nodes may prune blocks that the archive lacks; see its log"}
+          - &export_b
+            exp_labels: {severity: critical, instance: b, input: missing}
+            exp_annotations: {summary: "The export b or Prometheus reaches no node, so the nodes may prune blocks that the archive lacks; see its log"}
+      - eval_time: 14m
+        alertname: PuddlewickArchiveNearPruning
+        exp_alerts:
+          - *export_a
+          - *export_b
+          - exp_labels: {severity: critical, instance: c, input: missing}
+            exp_annotations: {summary: "The export c or Prometheus reaches no node, so the nodes may prune blocks that the archive lacks; see its log"}
   # Two members omit in each of their slots, and one did so twice.
   - input_series:
       - {series: 'puddlewick_omitting_slots_total{instance="n",member="0",name="alder"}', values: '1+1x6'}

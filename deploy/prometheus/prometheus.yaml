@@ -32,5 +32,6 @@ scrape_configs:
   # The export has no TLS, and asks the nodes at each scrape. Remove the job if you keep no archive.
   - job_name: puddlewick-archive
     scrape_interval: 30s
+    scrape_timeout: 25s # The default is the global interval, and a silent node delays a scrape by up to 18 s.
     static_configs:
       - targets: ["a1.alder.example:19100"]

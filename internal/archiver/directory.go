@@ -3,6 +3,7 @@ package archiver
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -141,13 +142,14 @@ func (d *directory) adoptFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for fileRange := range unseen {
-		d.putEntry(d.inspectFile(fileRange, true))
+	for _, entry := range unseen {
+		d.checkFile(entry)
 	}
 	return nil
 }
 
-// inspectFile reads the index of a file, and with isComplete its other bytes too. With an error, the entry has only the range.
+// inspectFile reads the index of a file, and with isComplete its other bytes too. With an error, the entry has the size that it has seen.
+// It restores the copy of an intact index.
 func (d *directory) inspectFile(fileRange archive.Range, isComplete bool) (archive.FileEntry, error) {
 	entry := archive.FileEntry{Range: fileRange}
 	content, err := os.Open(filepath.Join(d.path, fileRange.GetFileName()))
@@ -161,10 +163,36 @@ func (d *directory) inspectFile(fileRange archive.Range, isComplete bool) (archi
 	}
 	entry.Size = uint64(info.Size())
 	file, err := archive.ReadFile(content, entry, d.manifest.GenesisRoot)
-	if err == nil && isComplete {
+	if err != nil {
+		return entry, err
+	}
+	if err := d.writeIndexCopy(file); err != nil { // The block file is intact, and a later scrub repeats this.
+		d.logger.Warn("cannot write the copy of an index", "file", fileRange.GetIndexCopyName(), "error", err)
+	}
+	if isComplete {
 		err = file.VerifyChecksums(content)
 	}
 	return entry, err
+}
+
+// writeIndexCopy leaves a copy that is already right.
+func (d *directory) writeIndexCopy(file *archive.File) error {
+	name := file.Range.GetIndexCopyName()
+	encoded, err := file.EncodeIndexCopy()
+	if stored, _ := os.ReadFile(filepath.Join(d.path, name)); err != nil || bytes.Equal(stored, encoded) {
+		return err
+	}
+	return d.writeContent(name, encoded)
+}
+
+// checkFile verifies the checksums of a listed file. A damaged one keeps its size, which is that of the intact copies.
+func (d *directory) checkFile(listed archive.FileEntry) (isIntact bool) {
+	entry, err := d.inspectFile(listed.Range, true)
+	if err != nil {
+		entry = listed
+	}
+	d.putEntry(entry, err)
+	return err == nil
 }
 
 // putEntry lists a file, which is damaged if it has a failure.
@@ -183,13 +211,26 @@ func (d *directory) putEntry(entry archive.FileEntry, failure error) {
 	}
 }
 
+// isGapEmpty reports whether the block after gap is the child of the one before it, by the manifest that was last written.
+func (d *directory) isGapEmpty(ctx context.Context, gap archive.Range) bool {
+	stored, err := archive.Open([]string{d.path}, archive.Options{GenesisRoot: d.manifest.GenesisRoot})
+	if err != nil {
+		return false
+	}
+	headers, err := stored.GetHeaders(ctx, gap.End, 1)
+	if err == nil && headers[0].Header.ParentRoot != d.manifest.GenesisRoot {
+		_, err = stored.GetAncestorHeader(ctx, headers[0].Header.ParentRoot, gap.From)
+	}
+	return err == nil
+}
+
 // scrubFiles verifies the checksums of the next files, until it has read maxBytes or every file.
 func (d *directory) scrubFiles(ctx context.Context, maxBytes uint64) {
 	var readBytes uint64
 	for count := 0; count < len(d.manifest.Files) && readBytes < maxBytes && ctx.Err() == nil; count++ {
 		d.scrubIndex = (d.scrubIndex + 1) % len(d.manifest.Files)
 		entry := d.manifest.Files[d.scrubIndex]
-		d.putEntry(d.inspectFile(entry.Range, true))
+		d.checkFile(entry)
 		readBytes += entry.Size
 	}
 }
@@ -222,21 +263,25 @@ func (d *directory) writeFile(name string, write func(*bufio.Writer) error) erro
 	return keys.SyncDirectory(filepath.Dir(filepath.Join(d.path, name)))
 }
 
+func (d *directory) writeContent(name string, content []byte) error {
+	return d.writeFile(name, func(output *bufio.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
 func (d *directory) writeManifest() error {
 	if !d.isChanged {
 		return nil
 	}
-	err := d.writeFile(archive.ManifestName, func(output *bufio.Writer) error {
-		_, err := output.Write(d.manifest.Encode())
-		return err
-	})
+	err := d.writeContent(archive.ManifestName, d.manifest.Encode())
 	d.isChanged, d.writeTime = err != nil, time.Now()
 	return err
 }
 
 // addFile lists a file that writeFile has written, and the handoffs that its record needs.
-func (d *directory) addFile(entry archive.FileEntry, handoffs types.Handoffs) error {
-	d.putEntry(entry, nil)
+func (d *directory) addFile(fileRange archive.Range, handoffs types.Handoffs) error {
+	d.putEntry(d.inspectFile(fileRange, false))
 	d.putHandoffs(handoffs)
 	if time.Since(d.writeTime) < manifestInterval {
 		return nil

@@ -86,8 +86,11 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 	for groupID, group := range e.groups {
 		checker.proposerKeys[uint64(groupID)] = group.PublicKey
 	}
-	blocks := checker.readBlocks(len(plan.ids), func(index int) (*types.SignedBlock, error) { return client.GetFinalizedBlock(ctx, plan.ids[index]) })
-	var entry archive.FileEntry
+	blocks := readBlocks(len(plan.ids), func(index int) (*types.SignedBlock, error) {
+		return sdk.TrySources(ctx, client, func(ctx context.Context) (*types.SignedBlock, error) {
+			return checker.checkBlock(client.GetFinalizedBlock(ctx, plan.ids[index]))
+		})
+	})
 	err := e.directory.writeFile(plan.GetFileName(), func(output *bufio.Writer) (err error) {
 		writer := archive.NewFileWriter(output, e.options.Chain.GenesisRoot)
 		for block, err := range blocks {
@@ -101,7 +104,7 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 				return err
 			}
 		}
-		entry, err = writer.Finish(plan.Range, plan.record)
+		_, err = writer.Finish(plan.Range, plan.record)
 		return err
 	})
 	switch {
@@ -110,7 +113,7 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 	case err != nil:
 		return nil, err
 	}
-	if err := e.directory.addFile(entry, plan.handoffs); err != nil {
+	if err := e.directory.addFile(plan.Range, plan.handoffs); err != nil {
 		return nil, err
 	}
 	if !e.directory.isChanged {
@@ -119,8 +122,8 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 	return nil, nil
 }
 
-// readBlocks yields the blocks that readBlock returns for the indices below count, in order, and verifies them concurrently.
-func (c blockChecker) readBlocks(count int, readBlock func(index int) (*types.SignedBlock, error)) iter.Seq2[*types.SignedBlock, error] {
+// readBlocks yields the blocks that readBlock returns for the indices below count, in order. It calls readBlock concurrently.
+func readBlocks(count int, readBlock func(index int) (*types.SignedBlock, error)) iter.Seq2[*types.SignedBlock, error] {
 	type result struct {
 		block *types.SignedBlock
 		err   error
@@ -132,9 +135,6 @@ func (c blockChecker) readBlocks(count int, readBlock func(index int) (*types.Si
 	return func(yield func(*types.SignedBlock, error) bool) {
 		for next := range parallel.Map(listIndices, blockConcurrency, func(index int) result {
 			block, err := readBlock(index)
-			if err == nil {
-				err = c.checkBlock(block)
-			}
 			return result{block, err}
 		}) {
 			if !yield(next.block, next.err) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,8 +52,10 @@ type Status struct {
 	DamagedFiles []string        `json:"damaged_files"`
 }
 
-func newStatus(manifest *archive.Manifest, from types.Position) Status {
-	status := Status{FileCount: len(manifest.Files), End: manifest.GetEnd(), Gaps: append([]archive.Range{}, manifest.ListGaps(from)...), DamagedFiles: []string{}}
+// newStatus describes an archive that should have every block in from..last.
+func newStatus(manifest *archive.Manifest, from, last types.Position) Status {
+	status := Status{FileCount: len(manifest.Files), End: manifest.GetEnd(), DamagedFiles: []string{}}
+	status.Gaps = append([]archive.Range{}, manifest.ListGaps(from, last)...)
 	for _, entry := range manifest.Files {
 		status.ByteCount += entry.Size
 		if entry.IsDamaged {
@@ -83,8 +86,9 @@ type Exporter struct {
 	options   Options
 	verifier  *sdk.Verifier
 	directory *directory
-	from      types.Position
-	status    atomic.Pointer[Status]
+	// from and last are the requested positions. last is that of the latest ExportUntil without an error.
+	from, last types.Position
+	status     atomic.Pointer[Status]
 	// groups are those of the finalized state at groupsPosition.
 	groups         []types.Group
 	groupsPosition types.Position
@@ -109,7 +113,11 @@ func (e *Exporter) Close() error { return e.directory.lock.Close() }
 // GetStatus describes the files that are durable.
 func (e *Exporter) GetStatus() Status { return *e.status.Load() }
 
-func (e *Exporter) publishStatus() { e.status.Store(new(newStatus(&e.directory.manifest, e.from))) }
+func (e *Exporter) buildStatus(last types.Position) Status {
+	return newStatus(&e.directory.manifest, e.from, last)
+}
+
+func (e *Exporter) publishStatus() { e.status.Store(new(e.buildStatus(e.last))) }
 
 func (e *Exporter) commitManifest() error {
 	e.publishStatus()
@@ -120,51 +128,98 @@ func (e *Exporter) getNextPosition() types.Position {
 	return types.MaxPosition(e.from, e.directory.manifest.GetEnd())
 }
 
-// ExportUntil exports the blocks up to the finalized one at last. History that no node has becomes a gap of the Status, and is no error.
+// errWrite is a failure of the archive's disk, which no other source avoids.
+var errWrite = errors.New("cannot write")
+
+// ExportUntil exports the blocks up to the finalized one at last. Those that no source serves become a gap of the Status.
+// That is an error only if the sources fail for another reason than missing history.
 func (e *Exporter) ExportUntil(ctx context.Context, last types.Position) error {
-	err := e.commitManifest()
-	if err == nil {
-		err = e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last)
+	if err := e.commitManifest(); err != nil {
+		return err
 	}
-	if err == nil {
-		err = errors.Join(e.commitManifest(), e.repairFiles(ctx), e.restoreHandoffs(ctx))
+	failure := e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last)
+	err := e.commitManifest()
+	if err == nil && !errors.Is(failure, errWrite) {
+		failure = selectFailure(failure, e.repairFiles(ctx))
+		err = e.restoreHandoffs(ctx, last)
+	}
+	if failure != nil && !errors.Is(failure, sdk.ErrHistoryUnavailable) && e.buildStatus(last).CheckComplete() != nil {
+		return errors.Join(failure, err, e.commitManifest())
+	}
+	e.last = last
+	if failure != nil && e.buildStatus(last).CheckComplete() != nil {
+		e.options.Logger.Warn("no source serves some blocks", "error", failure)
 	}
 	return errors.Join(err, e.commitManifest())
 }
 
-// repairFiles continues after history that is unavailable.
-func (e *Exporter) repairFiles(ctx context.Context) error {
-	for _, entry := range slices.Clone(e.directory.manifest.Files) {
-		if !entry.IsDamaged {
-			continue
-		}
-		if restored, err := e.directory.inspectFile(entry.Range, true); err == nil { // An operator has put a copy there.
-			e.directory.putEntry(restored, nil)
+// selectFailure returns the failure that an operator most needs to see, or else the first.
+func selectFailure(failures ...error) error {
+	return slices.MaxFunc(failures, func(a, b error) int { return cmp.Compare(rankFailure(a), rankFailure(b)) })
+}
+
+func rankFailure(failure error) int {
+	switch {
+	case failure == nil:
+		return 0
+	case errors.Is(failure, errWrite):
+		return 4
+	case !errors.Is(failure, sdk.ErrHistoryUnavailable):
+		return 3
+	case errors.Is(failure, sdk.ErrArchiveUnreadable):
+		return 2
+	}
+	return 1
+}
+
+// repairFiles replaces the damaged files and fills the gaps, as far as the sources serve their blocks.
+func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
+	manifest := &e.directory.manifest
+	for _, entry := range slices.Clone(manifest.Files) {
+		if !entry.IsDamaged || e.directory.checkFile(entry) { // An operator may have put a copy there.
 			continue
 		}
 		_, err := e.exportFile(ctx, entry.Range, entry.Range.GetLast(), true)
-		if err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
-			return err
-		}
 		if err == nil {
 			e.options.Logger.Info("replaced a missing or damaged file", "file", entry.Range.GetFileName())
 		}
-	}
-	for _, gap := range e.directory.manifest.ListGaps(e.from) {
-		if err := e.exportRange(ctx, gap, gap.End); err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
-			return err
+		if failure = selectFailure(failure, err); errors.Is(err, errWrite) || ctx.Err() != nil {
+			return failure
 		}
 	}
-	return nil
+	for fileCount := -1; fileCount != len(manifest.Files); { // A new file can prove the blocks before it.
+		fileCount = len(manifest.Files)
+		for _, gap := range manifest.ListGaps(e.from, types.Position{}) {
+			if failure = selectFailure(failure, e.fillGap(ctx, gap)); errors.Is(failure, errWrite) || ctx.Err() != nil {
+				return failure
+			}
+		}
+	}
+	return failure
+}
+
+// fillGap needs no source for a gap without a block, as between two sources of which one ends within a slot.
+func (e *Exporter) fillGap(ctx context.Context, gap archive.Range) error {
+	if err := e.commitManifest(); err != nil {
+		return e.wrapDiskError(err)
+	}
+	if !e.directory.isGapEmpty(ctx, gap) {
+		return e.exportRange(ctx, gap, gap.End)
+	}
+	_, err := e.writeBlockFile(ctx, nil, filePlan{Range: gap})
+	return e.wrapDiskError(err)
 }
 
 // restoreHandoffs adds those of the adopted files, which an earlier process may not have listed.
-func (e *Exporter) restoreHandoffs(ctx context.Context) error {
+func (e *Exporter) restoreHandoffs(ctx context.Context, last types.Position) error {
 	if len(e.directory.manifest.Files) == 0 {
 		return nil
 	}
 	handoffs, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.Handoffs, error) {
 		record, err := client.GetLatestFinalityProof(ctx)
+		if err == nil && record.SourceHeader.Position.IsBefore(last) {
+			err = fmt.Errorf("%s proves position=%d, expected at least %d", client.URL(), record.SourceHeader.Position, last)
+		}
 		if err != nil {
 			return types.Handoffs{}, err
 		}
@@ -174,19 +229,62 @@ func (e *Exporter) restoreHandoffs(ctx context.Context) error {
 	return err
 }
 
-// exportRange writes files for what the nodes have of r, until it has passed the position last.
-func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.Position) error {
+// exportRange writes files for what the sources serve of r, until it has passed the position last, and returns why it has left out blocks.
+// It continues after them, because waiting would let the nodes prune later blocks too.
+func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.Position) (failure error) {
 	for !r.IsEmpty() && !r.From.IsAfter(last) {
-		end, err := e.exportFile(ctx, r, types.MinPosition(e.getFileTarget(r.From), last), false)
-		if errors.Is(err, sdk.ErrHistoryUnavailable) {
-			end, err = e.skipPrunedBlocks(ctx, r.From, err)
+		target := types.MinPosition(e.getFileTarget(r.From), last)
+		end, err := e.exportFile(ctx, r, target, false)
+		if err == nil {
+			r.From = end
+			continue
+		}
+		history := e.options.Nodes.GetHistory(ctx)
+		if history.EarliestNodeSlot == math.MaxUint64 {
+			return err
+		}
+		cause := err
+		for err != nil && !errors.Is(err, errWrite) && target.IsAfter(r.From) { // A shorter file may end before the failure.
+			target = types.MaxPosition(r.From, types.NewPlainPosition((r.From.GetSlot()+target.GetSlot())/2))
+			end, err = e.exportFile(ctx, r, target, false)
+		}
+		if errors.Is(err, errWrite) {
+			return err
 		}
 		if err != nil {
-			return err
+			failure, end = selectFailure(failure, cause), e.findNextStart(ctx, history, r)
 		}
 		r.From = end
 	}
-	return nil
+	return failure
+}
+
+// findNextStart returns the next position to try after no file could start at r.From. Its headers are unproved,
+// so it never passes the start of a source's range. It bisects the blocks before that, and repairFiles returns to those that it has skipped.
+func (e *Exporter) findNextStart(ctx context.Context, history sdk.History, r archive.Range) types.Position {
+	next, exists := history.FindNextAvailable(r.From)
+	switch {
+	case !exists:
+		return r.End
+	case next.From.IsAfter(r.From):
+		return next.From
+	}
+	end := types.MinPosition(types.MinPosition(next.End, r.End), e.getFileTarget(r.From))
+	headers, _ := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) ([]types.SignedBlockHeader, error) { // Without any, it continues at end.
+		headers, err := client.GetHeaders(ctx, r.From, sdk.MaxHeaderCount)
+		if err == nil && len(headers) == 0 {
+			err = fmt.Errorf("%s: %w: it has no header from position=%d on", client.URL(), sdk.ErrNotFound, r.From)
+		}
+		return headers, err
+	})
+	headers = slices.DeleteFunc(headers, func(signed types.SignedBlockHeader) bool { return !signed.Header.Position.IsBefore(end) })
+	// A file that starts before its first block needs that block's parent, which may be pruned.
+	for _, index := range []int{0, len(headers) / 2} {
+		if index < len(headers) && headers[index].Header.Position.IsAfter(r.From) {
+			return headers[index].Header.Position
+		}
+	}
+	return end
 }
 
 // getFileTarget returns the position from which a finality proof ends the file that starts at from.
@@ -195,33 +293,13 @@ func (e *Exporter) getFileTarget(from types.Position) types.Position {
 	return types.NewPlainPosition(slot - slot%e.options.FileSlots + e.options.FileSlots)
 }
 
-// skipPrunedBlocks returns the position of the first block after from with which an archive's or a node's history starts, or else cause.
-// Waiting would let the nodes prune later blocks too, and a gap is filled as soon as its blocks are available.
-func (e *Exporter) skipPrunedBlocks(ctx context.Context, from types.Position, cause error) (types.Position, error) {
-	history := e.options.Nodes.GetHistory(ctx)
-	for _, slot := range []uint64{history.EarliestSlot, history.EarliestNodeSlot} {
-		if slot < from.GetSlot() || slot >= types.SegmentBase {
-			continue
-		}
-		headers, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) ([]types.SignedBlockHeader, error) {
-			return client.GetHeaders(ctx, types.MaxPosition(from, types.NewPlainPosition(slot)), 1)
-		})
-		if err == nil && len(headers) > 0 && headers[0].Header.Position.IsAfter(from) {
-			return headers[0].Header.Position, nil
-		}
-	}
-	return from, cause
-}
-
 // FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
 func (e *Exporter) FollowChain(ctx context.Context) {
 	slotDuration := time.Duration(e.options.Chain.Config.SlotDurationMs) * time.Millisecond
 	for isPending := true; ctx.Err() == nil; {
-		finalized, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.BlockHeader, error) {
-			return e.verifier.GetFinalizedHeader(ctx, client)
-		})
-		slot := finalized.Position.GetSlot()
-		if err == nil && (isPending || !finalized.Position.IsBefore(e.getFileTarget(e.getNextPosition()))) {
+		finalized, err := e.findFinalizedPosition(ctx)
+		slot := finalized.GetSlot()
+		if err == nil && (isPending || !finalized.IsBefore(e.getFileTarget(e.getNextPosition()))) {
 			err = e.ExportUntil(ctx, types.NewPlainPosition(slot-slot%e.options.FileSlots))
 			e.reportStatus()
 			e.directory.scrubFiles(ctx, followScrubBytes)
@@ -232,6 +310,18 @@ func (e *Exporter) FollowChain(ctx context.Context) {
 		}
 		_ = sdk.Sleep(ctx, max(slotDuration, sdk.PollInterval, sdk.GetRetryAfter(err))) // The loop tests ctx.
 	}
+}
+
+// findFinalizedPosition asks several nodes, because one that is stuck behind gives no error.
+func (e *Exporter) findFinalizedPosition(ctx context.Context) (types.Position, error) {
+	sample, err := e.options.Nodes.SampleFinality(ctx)
+	if err != nil {
+		return types.Position{}, err
+	}
+	finalized, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.BlockHeader, error) {
+		return e.verifier.GetFinalizedHeader(ctx, client)
+	})
+	return types.MaxPosition(finalized.Position, sample.HighestPosition), err
 }
 
 func (e *Exporter) reportStatus() {
@@ -247,15 +337,19 @@ func (e *Exporter) reportStatus() {
 func (e *Exporter) exportFile(ctx context.Context, r archive.Range, target types.Position, coversRange bool) (types.Position, error) {
 	var diskError error // It is no failure of the node.
 	end, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.Position, error) {
-		plan, err := e.planFile(ctx, client, r, target, coversRange)
+		plan, err := sdk.TrySources(ctx, client, func(ctx context.Context) (filePlan, error) { return e.planFile(ctx, client, r, target, coversRange) })
 		if err != nil {
 			return types.Position{}, err
 		}
 		err, diskError = e.writeBlockFile(ctx, client, plan)
 		return plan.End, err
 	})
-	if err == nil && diskError != nil {
-		return end, fmt.Errorf("write to %s: %w", e.options.Path, diskError)
+	return end, cmp.Or(err, e.wrapDiskError(diskError))
+}
+
+func (e *Exporter) wrapDiskError(err error) error {
+	if err == nil {
+		return nil
 	}
-	return end, err
+	return fmt.Errorf("%w to %s: %w", errWrite, e.options.Path, err)
 }

@@ -89,6 +89,7 @@ func TestDamageIsReportedUntilASourceHasTheBlocks(t *testing.T) {
 			f.pruneBefore(14)
 			expected := []string{f.getFileName(1)}
 			damage(f, expected[0])
+			f.requireNoError(os.Remove(filepath.Join(f.path, f.readManifest().Files[1].Range.GetIndexCopyName())))
 			if actual := f.verifyArchive(f.path).DamagedFiles; !slices.Equal(actual, expected) {
 				t.Errorf("Verify: damaged_files=%v, expected %v", actual, expected)
 			}
@@ -277,5 +278,99 @@ func TestVerifyNeedsARecordAfterTheLastBlock(t *testing.T) {
 	f.rewriteFile(1, removeRecord)
 	if result := f.verifyArchive(f.path); len(result.DamagedFiles) != 2 {
 		t.Errorf("verification=%+v, expected 2 unproved files", result)
+	}
+}
+
+func TestExportReportsTheMissingEndAsAGap(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(4)
+	f.requireExport(f.path)
+	end := f.readManifest().GetEnd()
+	f.advanceSlots(4)
+	last := f.GetFinalizedPosition()
+	f.advanceSlots(4)
+	f.pruneBefore(last.GetSlot() + 2)
+	exporter, err := f.openExporter(f.path)
+	f.requireNoError(err)
+	defer exporter.Close()
+	f.requireNoError(exporter.ExportUntil(t.Context(), last))
+	if gaps, expected := exporter.GetStatus().Gaps, (archive.Range{From: end, End: last.GetSuccessor()}); !slices.Equal(gaps, []archive.Range{expected}) {
+		t.Errorf("gaps=%v, expected %v", gaps, expected)
+	}
+}
+
+func TestFollowLeavesANodeThatIsStuckBehind(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.staleNode = newStaleFixture(t)
+	f.staleNode.advanceSlots(5)
+	f.advanceSlots(5)
+	f.advanceSlots(14)
+	f.pruneBefore(13)
+	synctest.Test(t, func(t *testing.T) {
+		f.t = t
+		exporter, err := f.openExporter(f.path)
+		f.requireNoError(err)
+		defer exporter.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		exporter.FollowChain(ctx)
+		gap := archive.Range{From: f.staleNode.GetFinalizedPosition().GetSuccessor(), End: types.NewPlainPosition(13)}
+		if status := exporter.GetStatus(); status.GetLastSlot() != 20 || !slices.Equal(status.Gaps, []archive.Range{gap}) {
+			t.Errorf("status=%+v, expected the blocks up to slot=20 without the gap of %s", status, gap)
+		}
+		if slot := f.newPool().GetHistory(t.Context()).EarliestNodeSlot; slot != 13 {
+			t.Errorf("earliest_node_slot=%d, expected 13, from which the nodes have no gap", slot)
+		}
+	})
+}
+
+func TestLostFileLeavesItsCopyReadable(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	f.pruneBefore(12)
+	second := &fixture{Network: f.Network, t: t, path: f.copyArchive()}
+	lost := f.readManifest().Files[1]
+	f.requireNoError(os.Remove(filepath.Join(f.path, lost.Range.GetFileName())))
+	_, err := f.exportTo(f.path)
+	f.requireNoError(err)
+	manifest := f.readManifest()
+	if entry := manifest.Files[1]; !entry.IsDamaged || entry.Size != lost.Size {
+		t.Errorf("entry=%+v, expected is_damaged and size=%d", entry, lost.Size)
+	}
+	f.requireNoError(os.Remove(filepath.Join(second.path, lost.Range.GetIndexCopyName())))
+	for _, size := range []uint64{0, lost.Size - 437, lost.Size + 1} { // Release 0.4.0 listed the size of the damaged file, or of its replacement.
+		manifest.Files[1].Size = size
+		second.writeFile(archive.ManifestName, manifest.Encode())
+		for _, location := range []string{second.path, second.serveArchive(true), second.serveArchive(false)} {
+			f.requireNoError(f.verifyArchive(location).CheckComplete())
+			_, _, err := f.newPool(location).GetVerifier().GetReceipt(t.Context(), f.newPool(location).GetCurrent(), f.sent[5].ID())
+			f.requireNoError(err)
+		}
+	}
+	f.requireExport(f.path, second.path)
+}
+
+func TestVerifyNeedsAProofOfTheEndOfTheLastRange(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(8)
+	f.requireExport(f.path)
+	manifest := f.readManifest()
+	claimed := archive.Range{From: manifest.Files[0].Range.From, End: manifest.GetEnd()}
+	var output bytes.Buffer
+	f.rewriteFile(0, func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		writer := archive.NewFileWriter(&output, f.GenesisRoot)
+		for _, block := range blocks {
+			f.requireNoError(writer.AddBlock(block))
+		}
+		entry, err := writer.Finish(claimed, record)
+		f.requireNoError(err)
+		manifest.Files = []archive.FileEntry{entry}
+		return blocks, record
+	})
+	f.writeFile(claimed.GetFileName(), output.Bytes())
+	f.writeFile(archive.ManifestName, manifest.Encode())
+	if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{claimed.GetFileName()}) {
+		t.Errorf("verification=%+v, expected a failure of the file that lacks the end of its range", result)
 	}
 }

@@ -27,9 +27,14 @@ type fixture struct {
 	fromSlot uint64
 	// sent has every transfer, in the order of the chain.
 	sent []types.Transfer
+	// staleNode, unless nil, is the first node of each pool.
+	staleNode *fixture
 }
 
-const fileSlots = 4
+const (
+	fileSlots    = 4
+	staleNodeURL = "http://stale.invalid"
+)
 
 func newFixture(t *testing.T, protocolVersion uint64) *fixture {
 	t.Parallel()
@@ -92,15 +97,23 @@ func (f *fixture) newPool(locations ...string) *sdk.Pool {
 	if len(locations) > 0 {
 		f.Archive = f.openArchive(locations...)
 	}
-	return f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
-		response, err := f.RoundTrip(request)
+	transport := sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := f.routeRequest(request)
 		if err == nil && response.StatusCode == http.StatusGone && strings.Contains(request.URL.Path, "/0x") && !strings.Contains(request.URL.Path, "/transfers/") {
 			// A real node does not know the root of a pruned block.
 			err = response.Body.Close()
 			response.StatusCode, response.Body = http.StatusNotFound, io.NopCloser(strings.NewReader(`{"error":"not_found"}`))
 		}
 		return response, err
-	}))
+	})
+	nodes := f.NewPool(0, transport)
+	if f.staleNode == nil {
+		return nodes
+	}
+	nodes, err := sdk.NewPool([]string{staleNodeURL, f.Nodes[0].URL()},
+		sdk.Options{Transport: transport, GenesisRoot: f.GenesisRoot, Verifier: nodes.GetVerifier(), Archive: f.Archive})
+	f.requireNoError(err)
+	return nodes
 }
 
 func (f *fixture) openExporter(path string, otherLocations ...string) (*archiver.Exporter, error) {

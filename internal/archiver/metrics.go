@@ -30,8 +30,8 @@ func (e *Exporter) NewMetricsHandler(ctx context.Context) http.Handler {
 	addGauge("size_bytes", "The size of the block files.", func() uint64 { return e.GetStatus().ByteCount })
 	addGauge("gaps", "Ranges of slots that no file covers.", func() uint64 { return uint64(len(e.GetStatus().Gaps)) })
 	addGauge("damaged_files", "Missing or damaged files that could not be replaced.", func() uint64 { return uint64(len(e.GetStatus().DamagedFiles)) })
-	addGauge("earliest_node_slot", "The first slot that any node keeps, or NaN if none answers.", func() uint64 {
-		return e.options.Nodes.GetHistory(ctx).EarliestNodeSlot
+	addGauge("earliest_node_slot", "The slot from which the nodes together keep every block, or NaN if none answers.", func() uint64 {
+		return e.options.Nodes.GetNodeHistory(ctx).EarliestNodeSlot
 	})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

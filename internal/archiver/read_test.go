@@ -2,6 +2,7 @@ package archiver_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,10 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/audit"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -169,4 +173,96 @@ func TestUnreadableArchiveDoesNotConfirmAGap(t *testing.T) {
 	if history := f.newPool(f.path).GetHistory(t.Context()); history.IsFinal() || history.EarliestSlot != 3 {
 		t.Errorf("history=%+v, expected earliest_slot=3 and a failure", history)
 	}
+}
+
+func TestDamagedIndexHidesNoFileBeforeASetChange(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.ReplaceGroup()
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	f.pruneBefore(f.GetFinalizedPosition().GetSlot())
+	damaged := f.readManifest().Files[1].Range
+	f.requireNoError(os.Remove(filepath.Join(f.path, damaged.GetIndexCopyName()))) // As in an archive of release 0.4.0.
+	f.requireExport(f.path)
+	f.flipBit(damaged.GetFileName(), -1000)
+	if transfers, err := f.readFeed(f.newPool(f.serveArchive(true))); err != nil || !slices.Equal(transfers, f.sent) {
+		t.Errorf("transfer_count=%d error=%v, expected %d", len(transfers), err, len(f.sent))
+	}
+	if names := f.verifyArchive(f.path).DamagedFiles; !slices.Equal(names, []string{damaged.GetFileName()}) {
+		t.Errorf("damaged_files=%v, expected %s", names, damaged.GetFileName())
+	}
+	f.requireExport(f.path) // It needs no other source.
+	f.requireNoError(os.Remove(filepath.Join(f.path, damaged.GetFileName())))
+	if transfers, err := f.readFeed(f.newPool(f.path)); !errors.Is(err, sdk.ErrArchiveUnreadable) || !strings.Contains(err.Error(), damaged.GetFileName()) {
+		t.Errorf("transfer_count=%d error=%v, expected the missing file", len(transfers), err)
+	}
+	nodes := f.newPool(f.path)
+	changes, err := nodes.GetVerifier().ListBalanceChanges(t.Context(), nodes.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(2))
+	if err != nil || len(changes) != 2 {
+		t.Errorf("changes=%+v error=%v, expected the 2 credits before the missing file", changes, err)
+	}
+}
+
+// refuseWhileSyncing answers as a node does that is not ready: 503 for an open slot's segments, and for each root that it lacks.
+func (f *fixture) refuseWhileSyncing(request *http.Request) (*http.Response, error) {
+	response, err := f.RoundTrip(request)
+	path := request.URL.Path
+	if err == nil && (strings.HasSuffix(path, "/segments") || response.StatusCode == http.StatusGone && strings.Contains(path, "/0x") && !strings.Contains(path, "/transfers/")) {
+		err = response.Body.Close()
+		response.StatusCode, response.Body = http.StatusServiceUnavailable, io.NopCloser(strings.NewReader(`{"error":"syncing"}`))
+	}
+	return response, err
+}
+
+func TestSyncingNodeServesAnOpenSlot(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(1)
+	for range 5 {
+		f.submitTransfer(0)
+		f.AddSegment()
+	}
+	f.FinalizeHead()
+	if transfers, err := f.readFeed(f.NewPool(0, sdktest.TransportFunc(f.refuseWhileSyncing))); err != nil || !slices.Equal(transfers, f.sent) {
+		t.Errorf("transfer_count=%d error=%v, expected %d", len(transfers), err, len(f.sent))
+	}
+}
+
+func TestSyncingNodeProvesArchivedAndRetainedTransfers(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(8)
+	f.requireExport(f.path)
+	f.submitTransfer(0)
+	f.AddBlock() // Its receipt needs a link from a later record.
+	slot := f.GetFinalizedPosition().GetSlot() + 1
+	f.AddBlock()
+	f.advanceSlots(2)
+	f.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: slot, IsSyncing: true})
+	transport := sdktest.TransportFunc(f.refuseWhileSyncing)
+	for transfer, source := range map[types.Transfer]*archive.Archive{f.sent[2]: f.openArchive(f.path), f.sent[8]: nil} {
+		f.Archive = source
+		if status, err := f.NewPool(0, transport).GetTransferStatus(t.Context(), transfer.ID()); err != nil || status.Status != sdk.StatusSettled {
+			t.Errorf("has_archive=%t: status=%+v error=%v, expected settled", source != nil, status, err)
+		}
+	}
+}
+
+func TestFollowFeedOutlastsAnOutageOfTheArchive(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	f.pruneBefore(12)
+	blockPath := filepath.Join(f.path, archive.BlockDirectoryName)
+	f.requireNoError(os.Rename(blockPath, blockPath+".moved"))
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Minute, func() { f.requireNoError(os.Rename(blockPath+".moved", blockPath)) })
+		errHandled, itemCount := errors.New("a page is handled"), 0
+		err := f.newPool(f.path).FollowFeed(t.Context(), 0, sdk.Cursor{}, func(page sdk.FeedPage) error {
+			itemCount = len(page.Items)
+			return errHandled
+		})
+		if !errors.Is(err, errHandled) || itemCount != len(f.sent) {
+			t.Errorf("item_count=%d error=%v, expected %d items after the outage", itemCount, err, len(f.sent))
+		}
+	})
 }

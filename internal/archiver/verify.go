@@ -20,16 +20,19 @@ type blockChecker struct {
 	proposerKeys map[uint64]types.BLSKey // By group.
 }
 
-// checkBlock implements ARCHIVE-VERIFY-1.
-func (c blockChecker) checkBlock(block *types.SignedBlock) error {
+// checkBlock applies ARCHIVE-VERIFY-1 to the result of reading a block.
+func (c blockChecker) checkBlock(block *types.SignedBlock, readError error) (*types.SignedBlock, error) {
+	if readError != nil {
+		return nil, readError
+	}
 	header := block.Header
 	if bodyRoot := ssz.HashTreeRoot(&block.Body); bodyRoot != header.BodyRoot {
-		return fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d has root(body)=%s, expected %s", header.Position, bodyRoot, header.BodyRoot)
+		return nil, fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d has root(body)=%s, expected %s", header.Position, bodyRoot, header.BodyRoot)
 	}
 	if key, exists := c.proposerKeys[header.Proposer]; !exists || !types.VerifyBLS(key, header, c.genesisRoot, block.Signature) {
-		return fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d is not signed by its proposer=%d", header.Position, header.Proposer)
+		return nil, fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d is not signed by its proposer=%d", header.Position, header.Proposer)
 	}
-	return nil
+	return block, nil
 }
 
 // Verification is the result of VerifyFiles. Failures has the cause for each of DamagedFiles.
@@ -64,7 +67,7 @@ func VerifyFiles(
 	manifest := manifests[0]
 	c := chainChecker{
 		blockChecker: blockChecker{chain.GenesisRoot, map[uint64]types.BLSKey{}}, proofs: proofs.NewVerifier(chain, genesisSet),
-		result:     Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot)), Failures: []string{}},
+		result:     Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot), types.Position{}), Failures: []string{}},
 		parentRoot: chain.GenesisRoot, end: archive.FirstPosition,
 	}
 	c.result.DamagedFiles = []string{} // The manifest's marks may be outdated.
@@ -107,14 +110,14 @@ func (c *chainChecker) addFailure(name string, cause error) {
 // endSequence follows the last of several files that are linked by their roots.
 func (c *chainChecker) endSequence() {
 	for _, name := range c.unproved {
-		c.addFailure(name, fmt.Errorf("file %s: ARCHIVE-VERIFY-3: it has no record, and no later file proves it", name))
+		c.addFailure(name, fmt.Errorf("file %s: ARCHIVE-VERIFY-3: no record proves the end of its range, and no later file does", name))
 	}
 	c.unproved, c.parentRoot = nil, types.Root{}
 }
 
 func (c *chainChecker) checkFile(file *archive.File, content io.ReaderAt) error {
 	senders := archive.SenderTable{}
-	for block, err := range c.readBlocks(len(file.Blocks), func(index int) (*types.SignedBlock, error) { return file.ReadBlock(content, index) }) {
+	for block, err := range readBlocks(len(file.Blocks), func(index int) (*types.SignedBlock, error) { return c.checkBlock(file.ReadBlock(content, index)) }) {
 		if err != nil {
 			return err
 		}
@@ -141,5 +144,8 @@ func (c *chainChecker) checkFile(file *archive.File, content io.ReaderAt) error 
 		return fmt.Errorf("ARCHIVE-VERIFY-3: %w", err)
 	}
 	c.unproved = nil
+	if file.Range.End.IsAfter(file.Records[0].SourceHeader.Position.GetSuccessor()) { // Only a child shows that the rest of the range is empty.
+		c.unproved = []string{file.Range.GetFileName()}
+	}
 	return nil
 }

@@ -134,9 +134,15 @@ func ListRanges(manifests []*Manifest, end types.Position) (ranges []Range) {
 	return ranges
 }
 
-// VisitFile passes the index and the content of a file of the first location to visit.
+// VisitFile passes the index and the content of a file of the first location to visit. It does not use the copy of the index.
 func (a *Archive) VisitFile(ctx context.Context, entry FileEntry, visit func(*File, io.ReaderAt) error) error {
-	return a.sources[0].visitFile(ctx, entry, visit)
+	return a.sources[0].visitContent(ctx, entry, func(content storedFile) error {
+		file, err := a.sources[0].readIndex(entry.Range, content)
+		if err != nil {
+			return err
+		}
+		return visit(file, content)
+	})
 }
 
 // GetHeaders returns 1 to count consecutive headers, starting with the first at or after from.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -92,6 +93,33 @@ func ReadFile(content io.ReaderAt, entry FileEntry, genesisRoot types.Root) (*Fi
 	if err != nil {
 		return nil, err
 	}
+	file, err := readIndex(content, size, footer, entry.Range, genesisRoot)
+	if err != nil {
+		return nil, err
+	}
+	if bodyBytes := file.offsets[len(file.Blocks)]; bodyBytes != senderOffset {
+		return nil, describeDamage("its bodies have %d bytes, expected %d", senderOffset, bodyBytes)
+	}
+	return file, nil
+}
+
+// EncodeIndexCopy returns the content of the file Range.GetIndexCopyName (ARCHIVE-FILE-3).
+func (f *File) EncodeIndexCopy() ([]byte, error) {
+	return binary.Append(ssz.MarshalUnchecked(&f.Index), binary.LittleEndian, f.footer)
+}
+
+// decodeIndexCopy is the inverse of EncodeIndexCopy.
+func decodeIndexCopy(encoded []byte, r Range, genesisRoot types.Root) (*File, error) {
+	var footer footer
+	_, err := binary.Decode(encoded[max(len(encoded)-footerBytes, 0):], binary.LittleEndian, &footer)
+	if err != nil || int(footer.IndexBytes) != len(encoded)-footerBytes || footer.SenderCount > types.MaxAccounts {
+		return nil, describeDamage("size=%d, expected an index and its footer", len(encoded))
+	}
+	return readIndex(bytes.NewReader(encoded), int64(len(encoded)), footer, r, genesisRoot)
+}
+
+// readIndex decodes the index of r, which precedes the footer that ends content.
+func readIndex(content io.ReaderAt, size int64, footer footer, r Range, genesisRoot types.Root) (*File, error) {
 	encoded, err := readCheckedSection(content, size-footerBytes-int64(footer.IndexBytes), int64(footer.IndexBytes), uint64(footer.IndexChecksum), "its index")
 	if err != nil {
 		return nil, err
@@ -103,7 +131,7 @@ func ReadFile(content io.ReaderAt, entry FileEntry, genesisRoot types.Root) (*Fi
 	if err := checkGenesisRoot(file.GenesisRoot, genesisRoot); err != nil {
 		return nil, err
 	}
-	if file.Range != entry.Range {
+	if file.Range != r {
 		return nil, describeDamage("it has the index of %s", file.Range.GetFileName())
 	}
 	from := file.Range.From
@@ -115,9 +143,6 @@ func ReadFile(content io.ReaderAt, entry FileEntry, genesisRoot types.Root) (*Fi
 		}
 		from = position.GetSuccessor()
 		file.offsets = append(file.offsets, file.offsets[index]+int64(block.BodyBytes))
-	}
-	if bodyBytes := file.offsets[len(file.Blocks)]; bodyBytes != senderOffset {
-		return nil, describeDamage("its bodies have %d bytes, expected %d", senderOffset, bodyBytes)
 	}
 	if len(file.Records) > 0 && (len(file.Blocks) == 0 || file.Records[0].SourceHeader != file.Blocks[len(file.Blocks)-1].Signed.Header) {
 		return nil, describeDamage("the source of its record is not its last block")

@@ -21,11 +21,13 @@ func FuzzDecodeManifest(f *testing.F) {
 		if !bytes.Equal(manifest.Encode(), encoded) {
 			t.Error("the manifest has another encoding")
 		}
-		if gaps := manifest.ListGaps(FirstPosition); (len(gaps) > 0) != ExtendHistory([]*Manifest{manifest}, manifest.GetEnd()).IsAfter(FirstPosition) {
+		if gaps := manifest.ListGaps(FirstPosition, types.Position{}); (len(gaps) > 0) != ExtendHistory([]*Manifest{manifest}, manifest.GetEnd()).IsAfter(FirstPosition) {
 			t.Errorf("gaps=%v contradict ExtendHistory", gaps)
 		}
 	})
 }
+
+func (p filePage) getSize() (int64, error) { return p.fileSize, nil }
 
 func FuzzReadFile(f *testing.F) {
 	var seed bytes.Buffer
@@ -45,9 +47,11 @@ func FuzzReadFile(f *testing.F) {
 			index := encoded[size-footerBytes-int64(footer.IndexBytes) : size-footerBytes]
 			binary.LittleEndian.PutUint32(encoded[size-4:], computeChecksum(index))
 		}
-		_, err := findSender(content, size, 0)
+		_, err := findSender(filePage{content, size}, 0)
 		errs := []error{err}
 		file, err := ReadFile(content, FileEntry{Range: seedRange, Size: uint64(size)}, types.Root{})
+		errs = append(errs, err)
+		_, err = decodeIndexCopy(encoded, seedRange, types.Root{})
 		errs = append(errs, err)
 		for index := 0; file != nil && index < len(file.Blocks); index++ {
 			_, err := file.ReadBlock(content, index)

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sort"
+	"strings"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -78,6 +79,11 @@ func (r Range) GetFileName() string {
 	return fmt.Sprintf(fileNameFormat, r.From.GetSlot()/slotsPerDirectory, r.From, r.End)
 }
 
+// GetIndexCopyName returns the path of the second copy of the index of r's block file.
+func (r Range) GetIndexCopyName() string {
+	return strings.TrimSuffix(r.GetFileName(), ".blocks") + ".index"
+}
+
 // ParseFileName is the inverse of Range.GetFileName.
 func ParseFileName(name string) (_ Range, isValid bool) {
 	var directory, from, end uint64
@@ -92,8 +98,9 @@ func (r Range) isValid() bool {
 
 // FileEntry describes a file that has every finalized block of Range.
 type FileEntry struct {
-	Range Range  `json:"range"`
-	Size  uint64 `json:"size"`
+	Range Range `json:"range"`
+	// Size is that of the file that the writer had intact. A copy of the archive may have another one for Range.
+	Size uint64 `json:"size"`
 	// IsDamaged is set until the exporter has replaced the file. Its intact blocks remain readable.
 	IsDamaged bool `json:"is_damaged"`
 }
@@ -177,14 +184,17 @@ func (m *Manifest) PutFile(entry FileEntry) bool {
 	return true
 }
 
-// ListGaps returns the ranges from the position from to the end of the last file that no file covers.
-func (m *Manifest) ListGaps(from types.Position) (gaps []Range) {
+// ListGaps returns the ranges that no file covers, from the position from to last or to the end of the last file, whichever is later.
+func (m *Manifest) ListGaps(from, last types.Position) (gaps []Range) {
 	from = types.MaxPosition(from, FirstPosition)
 	for _, entry := range m.Files {
 		if from.IsBefore(entry.Range.From) {
 			gaps = append(gaps, Range{from, entry.Range.From})
 		}
 		from = types.MaxPosition(from, entry.Range.End)
+	}
+	if !from.IsAfter(last) {
+		gaps = append(gaps, Range{from, last.GetSuccessor()})
 	}
 	return gaps
 }

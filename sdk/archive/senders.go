@@ -50,7 +50,11 @@ func (t SenderTable) Encode() []byte {
 }
 
 // findSender searches the table in the file, and so verifies no checksum. The count is zero if the sender has no entry.
-func findSender(content io.ReaderAt, size int64, sender uint64) (nonceRange, error) {
+func findSender(content storedFile, sender uint64) (nonceRange, error) {
+	size, err := content.getSize()
+	if err != nil {
+		return nonceRange{}, err
+	}
 	footer, offset, err := readFooter(content, size)
 	if err != nil {
 		return nonceRange{}, err
@@ -89,9 +93,8 @@ func (a *Archive) FindTransfer(ctx context.Context, sender, nonce uint64) (Inclu
 			next := middle
 			var nonces nonceRange
 			for ; next < high && nonces.count == 0 && ctx.Err() == nil; next++ {
-				entry := manifest.Files[next]
-				err := s.visitContent(ctx, entry, func(content io.ReaderAt) (err error) {
-					nonces, err = findSender(content, int64(entry.Size), sender)
+				err := s.visitContent(ctx, manifest.Files[next], func(content storedFile) (err error) {
+					nonces, err = findSender(content, sender)
 					return err
 				})
 				if err != nil && !IsFileFailure(err) {

@@ -86,7 +86,7 @@ func querySource[T any](ctx context.Context, s *source, query func(*source, *Man
 	return query(s, manifest)
 }
 
-func (s *source) visitContent(ctx context.Context, entry FileEntry, visit func(io.ReaderAt) error) error {
+func (s *source) visitContent(ctx context.Context, entry FileEntry, visit func(storedFile) error) error {
 	err := s.storage.visitContent(ctx, entry, visit)
 	if err != nil {
 		s.files.Remove(entry)
@@ -94,19 +94,35 @@ func (s *source) visitContent(ctx context.Context, entry FileEntry, visit func(i
 	return s.wrapError(entry.Range.GetFileName(), err)
 }
 
+// getFile uses the copy of an index that is unreadable. Its headers link the earlier files, and its entries locate the intact bodies.
 func (s *source) getFile(ctx context.Context, entry FileEntry) (*File, error) {
 	file, isCached := s.files.Get(entry)
 	if isCached {
 		return file, nil
 	}
-	err := s.visitContent(ctx, entry, func(content io.ReaderAt) (err error) {
-		file, err = ReadFile(content, entry, s.genesisRoot)
+	err := s.visitContent(ctx, entry, func(content storedFile) (err error) {
+		file, err = s.readIndex(entry.Range, content)
 		return err
 	})
-	if err == nil {
-		s.files.Add(entry, file)
+	if err != nil {
+		encoded, copyError := s.storage.readStart(ctx, entry.Range.GetIndexCopyName(), maxIndexBytes+footerBytes)
+		if copyError == nil {
+			file, copyError = decodeIndexCopy(encoded, entry.Range, s.genesisRoot)
+		}
+		if copyError != nil {
+			return nil, err
+		}
 	}
-	return file, err
+	s.files.Add(entry, file)
+	return file, nil
+}
+
+func (s *source) readIndex(r Range, content storedFile) (*File, error) {
+	size, err := content.getSize()
+	if err != nil {
+		return nil, err
+	}
+	return ReadFile(content, FileEntry{Range: r, Size: uint64(size)}, s.genesisRoot)
 }
 
 func (s *source) visitFile(ctx context.Context, entry FileEntry, visit func(*File, io.ReaderAt) error) error {
@@ -114,7 +130,7 @@ func (s *source) visitFile(ctx context.Context, entry FileEntry, visit func(*Fil
 	if err != nil {
 		return err
 	}
-	return s.visitContent(ctx, entry, func(content io.ReaderAt) error { return visit(file, content) })
+	return s.visitContent(ctx, entry, func(content storedFile) error { return visit(file, content) })
 }
 
 // findFile returns the first file that isMatch accepts, of those that continue without a gap from the one that covers position.

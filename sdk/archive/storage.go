@@ -14,7 +14,24 @@ type storage interface {
 	// readStart returns up to maxBytes of a file that may have changed since the last call.
 	readStart(ctx context.Context, name string, maxBytes int64) ([]byte, error)
 	// visitContent passes a block file to visit.
-	visitContent(ctx context.Context, entry FileEntry, visit func(io.ReaderAt) error) error
+	visitContent(ctx context.Context, entry FileEntry, visit func(storedFile) error) error
+}
+
+// storedFile is the content of a block file.
+type storedFile interface {
+	io.ReaderAt
+	// getSize may differ from the manifest's size, which can describe another copy of the file (ARCHIVE-MANIFEST-1).
+	getSize() (int64, error)
+}
+
+type localFile struct{ *os.File }
+
+func (f localFile) getSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 // IsFileFailure reports whether err concerns one file, and not the access to the archive.
@@ -33,11 +50,11 @@ func (d directoryStorage) readStart(_ context.Context, name string, maxBytes int
 	return io.ReadAll(io.LimitReader(file, maxBytes))
 }
 
-func (d directoryStorage) visitContent(_ context.Context, entry FileEntry, visit func(io.ReaderAt) error) error {
+func (d directoryStorage) visitContent(_ context.Context, entry FileEntry, visit func(storedFile) error) error {
 	file, err := os.Open(filepath.Join(string(d), entry.Range.GetFileName()))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return visit(file)
+	return visit(localFile{file})
 }

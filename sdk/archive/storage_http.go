@@ -12,7 +12,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,15 +31,27 @@ const (
 	maxDownloadBytes = 4 << 30
 	// progressTimeout bounds the wait for each pageBytes of a response.
 	progressTimeout = 30 * time.Second
+	// suspensionTime after a progressTimeout, each request fails at once. A reader then gets on with its other sources.
+	suspensionTime = time.Minute
 )
+
+var errNoProgress = fmt.Errorf("no progress in %s", progressTimeout)
 
 // httpStorage reads from a static server. It sends no credential.
 type httpStorage struct {
 	baseURL   string
 	client    *http.Client
-	pages     *lru.Cache[pageKey, io.ReaderAt]
-	downloads *lru.Cache[FileEntry, *os.File] // The finalizer of an evicted file closes it once no read uses it.
+	pages     *lru.Cache[pageKey, filePage]
+	downloads *lru.Cache[FileEntry, filePage] // The finalizer of an evicted file closes it once no read uses it.
 	requests  singleflight.Group
+	// resumeTime ends the last suspension, unless it is nil.
+	resumeTime atomic.Pointer[time.Time]
+}
+
+// filePage is a part of a file with fileSize bytes.
+type filePage struct {
+	io.ReaderAt
+	fileSize int64
 }
 
 type pageKey struct {
@@ -53,8 +67,8 @@ func newHTTPStorage(baseURL string, rootCAs *x509.CertPool) (*httpStorage, error
 	if parsed, err := url.Parse(baseURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("archive=%q, expected a directory, http://HOST/PATH or https://HOST/PATH", baseURL)
 	}
-	pages, pageError := lru.New[pageKey, io.ReaderAt](maxCachedPages)
-	downloads, downloadError := lru.New[FileEntry, *os.File](maxCachedDownloads)
+	pages, pageError := lru.New[pageKey, filePage](maxCachedPages)
+	downloads, downloadError := lru.New[FileEntry, filePage](maxCachedDownloads)
 	client := &http.Client{
 		Transport: &http.Transport{
 			TLSClientConfig:     &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS12},
@@ -67,12 +81,18 @@ func newHTTPStorage(baseURL string, rootCAs *x509.CertPool) (*httpStorage, error
 	return &httpStorage{baseURL: strings.TrimRight(baseURL, "/") + "/", client: client, pages: pages, downloads: downloads}, errors.Join(pageError, downloadError)
 }
 
-// fetchRange requests length bytes at offset. getOutput is told whether the response is the whole file instead, and returns where
-// to copy how many of its bytes.
-func (h *httpStorage) fetchRange(ctx context.Context, name string, offset, length int64, getOutput func(isWhole bool) (io.Writer, int64, error)) error {
+// fetchRange requests length bytes at offset. getOutput gets the response, which may be the whole file instead, and returns where
+// to copy how many of its bytes. It is not called if the file ends before offset.
+func (h *httpStorage) fetchRange(ctx context.Context, name string, offset, length int64, getOutput func(*http.Response) (io.Writer, int64, error)) error {
+	if resumeTime := h.resumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
+		return fmt.Errorf("%w; the next request is in %s", errNoProgress, time.Until(*resumeTime).Round(time.Second))
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("no progress in %s", progressTimeout)) })
+	timer := time.AfterFunc(progressTimeout, func() {
+		h.resumeTime.Store(new(time.Now().Add(suspensionTime)))
+		cancel(errNoProgress)
+	})
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, h.baseURL+name, nil)
 	if err != nil {
@@ -96,7 +116,7 @@ func (h *httpStorage) fetchRange(ctx context.Context, name string, offset, lengt
 	default:
 		return fmt.Errorf("HTTP %d, expected 200 or 206", response.StatusCode)
 	}
-	output, remainingBytes, err := getOutput(response.StatusCode == http.StatusOK)
+	output, remainingBytes, err := getOutput(response)
 	for ; err == nil && remainingBytes > 0; remainingBytes -= pageBytes {
 		timer.Reset(progressTimeout)
 		_, err = io.CopyN(output, response.Body, min(remainingBytes, pageBytes))
@@ -109,11 +129,11 @@ func (h *httpStorage) fetchRange(ctx context.Context, name string, offset, lengt
 
 func (h *httpStorage) readStart(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	var content bytes.Buffer
-	err := h.fetchRange(ctx, name, 0, maxBytes, func(bool) (io.Writer, int64, error) { return &content, maxBytes, nil })
+	err := h.fetchRange(ctx, name, 0, maxBytes, func(*http.Response) (io.Writer, int64, error) { return &content, maxBytes, nil })
 	return content.Bytes(), err
 }
 
-func (h *httpStorage) visitContent(ctx context.Context, entry FileEntry, visit func(io.ReaderAt) error) error {
+func (h *httpStorage) visitContent(ctx context.Context, entry FileEntry, visit func(storedFile) error) error {
 	err := visit(remoteFile{ctx, h, entry})
 	if errors.Is(err, ErrDamaged) { // The file may be replaced.
 		h.pages.Purge()
@@ -122,15 +142,15 @@ func (h *httpStorage) visitContent(ctx context.Context, entry FileEntry, visit f
 	return err
 }
 
-func (h *httpStorage) findPage(key pageKey) (page io.ReaderAt, exists bool) {
+func (h *httpStorage) findPage(key pageKey) (page filePage, exists bool) {
 	if download, exists := h.downloads.Get(key.entry); exists {
-		return io.NewSectionReader(download, key.offset, pageBytes), true
+		return filePage{io.NewSectionReader(download, key.offset, pageBytes), download.fileSize}, true
 	}
 	return h.pages.Get(key)
 }
 
 // getPage shares one request between concurrent callers, so that request outlives a caller's context.
-func (h *httpStorage) getPage(ctx context.Context, key pageKey) (io.ReaderAt, error) {
+func (h *httpStorage) getPage(ctx context.Context, key pageKey) (filePage, error) {
 	if page, exists := h.findPage(key); exists {
 		return page, nil
 	}
@@ -139,38 +159,47 @@ func (h *httpStorage) getPage(ctx context.Context, key pageKey) (io.ReaderAt, er
 	})
 	select {
 	case result := <-results:
-		page, _ := result.Val.(io.ReaderAt)
+		page, _ := result.Val.(filePage)
 		return page, result.Err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return filePage{}, context.Cause(ctx)
 	}
 }
 
-func (h *httpStorage) fetchPage(ctx context.Context, key pageKey) (io.ReaderAt, error) {
+func (h *httpStorage) fetchPage(ctx context.Context, key pageKey) (filePage, error) {
 	var content bytes.Buffer
 	var download *os.File
-	err := h.fetchRange(ctx, key.entry.Range.GetFileName(), key.offset, pageBytes, func(isWhole bool) (_ io.Writer, _ int64, err error) {
-		if !isWhole {
+	var fileSize int64
+	err := h.fetchRange(ctx, key.entry.Range.GetFileName(), key.offset, pageBytes, func(response *http.Response) (_ io.Writer, _ int64, err error) {
+		if response.StatusCode == http.StatusPartialContent {
+			contentRange := response.Header.Get("Content-Range")
+			_, sizeText, _ := strings.Cut(contentRange, "/")
+			if fileSize, err = strconv.ParseInt(sizeText, 10, 64); err != nil {
+				return nil, 0, fmt.Errorf("Content-Range=%.80q, expected the file's size after a slash", contentRange)
+			}
 			content.Grow(pageBytes + bytes.MinRead)
 			return &content, pageBytes, nil
 		}
-		if key.entry.Size > maxDownloadBytes {
-			return nil, 0, fmt.Errorf("size=%d, expected at most %d from a server that ignores Range", key.entry.Size, int64(maxDownloadBytes))
+		if size := max(int64(key.entry.Size), response.ContentLength); size > maxDownloadBytes {
+			return nil, 0, fmt.Errorf("size=%d, expected at most %d from a server that ignores Range", size, int64(maxDownloadBytes))
 		}
 		download, err = os.CreateTemp("", "puddlewick-archive")
 		if err != nil {
 			return nil, 0, err
 		}
-		return download, int64(key.entry.Size), os.Remove(download.Name())
+		return download, maxDownloadBytes, os.Remove(download.Name())
 	})
+	if err == nil && download != nil {
+		fileSize, err = localFile{download}.getSize()
+	}
 	if err != nil {
-		return nil, err
+		return filePage{}, err
 	}
 	if download != nil {
-		h.downloads.Add(key.entry, download)
-		return io.NewSectionReader(download, key.offset, pageBytes), nil
+		h.downloads.Add(key.entry, filePage{download, fileSize})
+		return filePage{io.NewSectionReader(download, key.offset, pageBytes), fileSize}, nil
 	}
-	page := bytes.NewReader(content.Bytes())
+	page := filePage{bytes.NewReader(content.Bytes()), fileSize}
 	h.pages.Add(key, page)
 	return page, nil
 }
@@ -180,6 +209,16 @@ type remoteFile struct {
 	ctx     context.Context
 	storage *httpStorage
 	entry   FileEntry
+}
+
+// getSize requests the page that has the footer if the manifest is right, and the first page if the file ends before that.
+func (f remoteFile) getSize() (int64, error) {
+	lastOffset := max(int64(f.entry.Size)-1, 0)
+	page, err := f.storage.getPage(f.ctx, pageKey{f.entry, lastOffset - lastOffset%pageBytes})
+	if err == nil && page.fileSize == 0 {
+		page, err = f.storage.getPage(f.ctx, pageKey{f.entry, 0})
+	}
+	return page.fileSize, err
 }
 
 func (f remoteFile) ReadAt(buffer []byte, offset int64) (int, error) {
