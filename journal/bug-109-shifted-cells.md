@@ -25,3 +25,5 @@ Found by an independent test of payment files (model-labelled). Under `name,amou
 | `amount` | 0.66 to 0.81 s | 0.86 to 1.03 s |
 | `name,amount,note` | 1.17 to 1.26 s | 1.07 to 1.22 s |
 | `name,amount,invoice`, every row ambiguous | 1.67 to 1.85 s | 1.64 to 1.66 s |
+
+**After 0.4.0.** [One rule](csv-row-rule.md) has replaced the search. Errors that cancel in a subset stay undetected, and `TestRefuseSplitRowsWhoseErrorsCancel` is their expected failure.

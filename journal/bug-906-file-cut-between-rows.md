@@ -13,3 +13,5 @@
 **Limit.** Without the options the rows are still paid, because the file cannot show the cut. Importing the whole file pays the rest.
 
 **Tests.** `TestCheckExpectedCountAndTotalInEveryFormat` and `TestPacs002StartsWithPaidCountAndTotal` fail on 4fd8e116. `TestImportOfFileCutBetweenRows` and `TestFileParametersLiftRefusals` cover the command and the gateway.
+
+**After 0.4.0.** The file itself can carry the protection: [a total above the header](bug-1323-total-row-and-cut.md) survives the cut.

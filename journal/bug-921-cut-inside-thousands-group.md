@@ -17,3 +17,5 @@ Found in a review of the fix of [bug 110](bug-110-cut-csv.md) (model-labelled). 
 **What no rule can detect.** A comma-delimited `1.234.567` that is cut to `1.23` equals the ordinary file. The same holds for a file that changes its decimal separator in the row that is cut. Both need `--expected-total`, as a cut between two rows does. The first has an expected-failure test.
 
 **Tests.** `TestLastAmountMayEndInsideAThousandsGroup`, and four cases of `TestRefuseEveryCutOfLastRow`, fail without the fix. `TestCutAtAnyBytePaysNoOtherTerms` has lost its exemption for amounts with all decimals.
+
+**After 0.4.0.** A comma delimiter no longer shows the decimal separator, so the cut `1.234.567` is refused and its test is an ordinary one. An ordinary file is refused with it, if it has no last line end and its last amount is the first with decimals and is below 1,000. A file that changes its decimal separator in the row that is cut still needs a total, which may now [stand above the header](bug-1323-total-row-and-cut.md).

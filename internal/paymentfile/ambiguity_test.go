@@ -38,18 +38,19 @@ const (
 func TestRefuseShiftedCells(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		"uetr,sender,recipient,amount,note,currency\nU1,1,2,1,234.50,,\n": "cell count=7",
-		"uetr,amount,sender,recipient,note\nU1,12,50,1,2\n":               "or 12.50 from account 1 to 2",
+		"uetr,amount,sender,recipient,note\nU1,12,50,1,2\n":               `amount may be "12,50"`,
 		"uetr,amount,sender,recipient,note\nU1,12,1,2,Rent\n":             "",
 		"uetr,amount,sender,recipient,note\nU1,12,1,2\n":                  "",
 		"uetr;sender;recipient;amount;note\nU1;1;2;12;50\n":               "",
-		noteHeader + "U1,1,2,12,50\n":                                     "or 12.50 from account 1 to 2",
-		noteHeader + "U1,1,2,1,234.50\n":                                  "or 1234.50",
-		noteHeader + "U1,1,2,1,234\n":                                     "or 1234.00",
-		noteHeader + "U1,1,2,1 234,50 EUR\n":                              "or 1234.50",
+		noteHeader + "U1,1,2,12,50\n":                                     `amount may be "12,50"`,
+		noteHeader + "U1,1,2,1,234.50\n":                                  `amount may be "1,234.50"`,
+		noteHeader + "U1,1,2,1,234\n":                                     `amount may be "1,234"`,
+		noteHeader + "U1,1,2,1 234,50 EUR\n":                              `amount may be "1 234,50 EUR"`,
 		noteHeader + "U1,1,2,12.00,50\n":                                  "",
 		noteHeader + "\nU1,1,2, \"12\",50\n":                              "",
 		noteHeader + "U1,1,2,12,\"50\"\n":                                 "",
-		noteHeader + "U1,1,2,12,4711\nU2,1,2,12\n":                        "",
+		noteHeader + "U1,1,2,12,4711\nU2,1,2,12\n":                        `amount may be "12,4711"`,
+		noteHeader + "U1,1,2,12.00,4711\nU2,1,2,12\n":                     "",
 		nameHeader + "U1,Flat 3,4,1,2,10.00\n":                            "ambiguous",
 		nameHeader + "U1,Flat 3,4,1,2,10\nU2,Bob,1,2,10\n":                "ambiguous",
 		nameHeader + "U1,Ann,1,2,10,4711\nU2,Bob,1,2,10,4712\n":           "ambiguous",
@@ -59,7 +60,8 @@ func TestRefuseShiftedCells(t *testing.T) {
 		nameHeader + "U1,Ann,1,2,10\n":                                    "",
 		dateHeader + "U1,1,2,10.00,2026-04-01\n":                          "cell count=5",
 		dateHeader + "U1,1,2,10.00,\"Rent,2026-04-01,Monitor 27\"\n":      "cell count=5",
-		dateHeader + "U1,1,2,10.00,\"Rent, March\"\n":                     "",
+		dateHeader + "U1,1,2,10.00,\"Rent, March\"\n":                     "cell count=5",
+		dateHeader + "U1,1,2,10.00,\"Rent, March\",2026-03-10\n":          "",
 	})
 }
 
@@ -86,8 +88,8 @@ func TestRefuseEveryCutOfLastRow(t *testing.T) {
 
 func TestReadCompleteRowWithoutLineEnd(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
-		csvHeader + "U1,1,2,12.50": "", csvHeader + `U1,1,2,"12"`: "", csvHeader + "U1,1,2,12 EUR": "", csvHeader + "U1,1,2,12\r": "",
-		noteHeader + "U1,1,2,12,Rent": "", noteHeader + "U1,1,2,12.50": "", "sender,recipient,amount,uetr\n1,2,12,U1": "",
+		csvHeader + "U2,1,2,5.00\nU1,1,2,12.50": "", csvHeader + `U1,1,2,"12"`: "", csvHeader + "U1,1,2,12 EUR": "", csvHeader + "U1,1,2,12\r": "",
+		noteHeader + "U1,1,2,12,Rent": "", noteHeader + "U1,1,2,1234.50": "", "sender,recipient,amount,uetr\n1,2,12,U1": "",
 		"uetr;sender;recipient;amount\nU1;1;2;5,00\nU2;1;2;12,50": "", "uetr;sender;recipient;amount\nU1;1;2;1234,50": "",
 		"uetr,sender,recipient,amount,currency\nU1,1,2,12,EUR": "", "uetr,sender,recipient,amount,date\nU1,1,2,12,2026-03-10": "",
 	})

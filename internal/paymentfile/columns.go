@@ -11,7 +11,7 @@ func ReadColumns(input io.Reader, columns []string, isKey func(string) bool, han
 		return err
 	}
 	var validationErrors ValidationErrors
-	rows.readRows(&validationErrors, func(line int, cells []string) { validationErrors.addError(line, handleRow(cells[:len(columns)])) })
+	rows.readAllRows(&validationErrors, func(line int, cells []string) { validationErrors.addError(line, handleRow(cells[:len(columns)])) })
 	if len(validationErrors) > 0 {
 		return validationErrors
 	}

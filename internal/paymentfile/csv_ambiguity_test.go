@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 func withExpectedTotal(options Options, total string) Options {
@@ -40,7 +38,7 @@ func TestSecondReadingNeedsQuotesOrTotal(t *testing.T) {
 func TestTotalExcludesOnlyReadingsThatChangeTheSum(t *testing.T) {
 	const header = describedHeader + "note\n"
 	checkRefusals(t, newOptions(t), map[string]string{
-		nameHeader + "U1,Flat 3,4,1,2,2\nTotal,,,,2.00,\n":                  "or 2.00 from account 1 to 2",
+		nameHeader + "U1,Flat 3,4,1,2,2\nTotal,,,,2.00,\n":                  `sender may be "1"`,
 		header + "U1,1,2,A,1.50,2.50\nU2,1,2,B,2.50,1.50\nTotal,,,,4.00,\n": "ambiguous",
 		header + "U1,1,2,A,1.50,\nTotal,,,,1.50,\nU2,1,2,B,2.50,7\n":        "ambiguous",
 		noteHeader + "U1,1,2,12,50\nTotal,,,12,50\n":                        "ambiguous",
@@ -54,7 +52,7 @@ func TestCutLastRow(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		csvHeader + "U1,1,2,12": "may be cut", csvHeader + "U1,1,2,EUR\u200312": "may be cut", csvHeader + "U1,1,2,2.000.000": "may be cut",
 		noteHeader + "U1,1,2,12,": "may be cut", noteHeader + "U1,1,2,12,0": "may be cut", noteHeader + "U1,1,2,12.00,": "",
-		csvHeader + "U1,1,2,5\nU2,1,2,1.23": "", "uetr;sender;recipient;amount\nU1;1;2;12,50\n": "",
+		csvHeader + "U1,1,2,5\nU2,1,2,1.23": "may be cut", "uetr;sender;recipient;amount\nU1;1;2;12,50\n": "",
 	})
 	checkRefusals(t, withExpectedTotal(newOptions(t), "12"), map[string]string{csvHeader + "U1,1,2,12": "", accountLast: "may be cut", accountLast + "\n": ""})
 }
@@ -76,10 +74,8 @@ func TestLastAmountMayEndInsideAThousandsGroup(t *testing.T) {
 	requireNoError(t, findRefusal(onlyRow, options))
 }
 
-// The text equals that of an ordinary file, so no rule can refuse only the cut one (journal/bug-921-cut-inside-thousands-group.md).
 func TestRefuseCutOfTheOnlyGroupedAmountInACommaFile(t *testing.T) {
-	err := findRefusal(csvHeader+"U1,1,2,"+"1.234.567"[:4], newOptions(t))
-	knownbugs.ExpectFailure(t, err == nil, "error=%v, expected a refusal", err)
+	requireError(t, findRefusal(csvHeader+"U1,1,2,"+"1.234.567"[:4], newOptions(t)), "may be cut")
 }
 
 func TestBoundSearchInWideRow(t *testing.T) {

@@ -1,28 +1,29 @@
 package paymentfile
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 )
 
-// canCutHideAccountOrCondition reports whether the current row has no line end, and more text could change an account or a condition.
-func (c *ambiguityChecker) canCutHideAccountOrCondition() bool {
-	rows := c.rows
-	lastIndex := len(rows.record) - 1
-	cell := rows.record[lastIndex]
-	switch {
-	case !rows.lines.isUnterminated:
-		return false
-	case slices.ContainsFunc(c.conditions, func(column extraColumn) bool { return column.index > lastIndex }):
-		return true
-	case rows.isQuoted(lastIndex):
-		return false
-	case lastIndex == rows.columnIndices[senderColumn], lastIndex == rows.columnIndices[recipientColumn]:
-		return canAccountBeCut(cell)
+var (
+	errUnterminatedRow = errors.New("the last row has no line end, so the file may be cut; if it is complete, add a line end")
+	errCutAmount       = fmt.Errorf("%w or pass --expected-total", errUnterminatedRow)
+)
+
+// checkCutValue refuses a row without a line end, if more text could change an account or a condition.
+func (r *rowRule) checkCutValue() error {
+	lastIndex := len(r.rows.record) - 1
+	if !r.rows.lines.isUnterminated || lastIndex >= len(r.roles) || r.rows.isQuoted(lastIndex) {
+		return nil
 	}
-	return slices.ContainsFunc(c.conditions, func(column extraColumn) bool {
-		return column.index == lastIndex && (cell == "" || column.kind == columnDate && len(listDateReadings(cell+"0")) > 0)
-	})
+	role, cell := r.roles[lastIndex], r.rows.record[lastIndex]
+	isAccount := role == roleAccount || role == roleKey && !isUETR(cell)
+	if isAccount && canAccountBeCut(cell) || role.isCondition() && (cell == "" || len(listDateReadings(cell+"0")) > 0) {
+		return errUnterminatedRow
+	}
+	return nil
 }
 
 // canAccountBeCut takes an account index or an identifier. An IBAN has a fixed length, and a BIC with its branch the maximum.
@@ -33,12 +34,13 @@ func canAccountBeCut(text string) bool {
 }
 
 // canCutHideAmount reports whether the current row has no line end, and more text could continue its amount.
-func (c *ambiguityChecker) canCutHideAmount() bool {
-	rows := c.rows
-	amountIndex := rows.columnIndices[amountColumn]
-	if !rows.lines.isUnterminated || amountIndex >= len(rows.record) {
+// separators are the decimal separators of the file's earlier amounts.
+func (r *rowRule) canCutHideAmount(separators map[DecimalSeparator]bool) bool {
+	rows := r.rows
+	if !rows.lines.isUnterminated {
 		return false
 	}
+	amountIndex := slices.Index(r.roles, roleAmount)
 	for index := amountIndex; index < len(rows.record); index++ {
 		if rows.isQuoted(index) {
 			return false
@@ -46,46 +48,24 @@ func (c *ambiguityChecker) canCutHideAmount() bool {
 	}
 	text := strings.Join(rows.record[amountIndex:], string(rows.reader.Comma))
 	if amountIndex < len(rows.record)-1 { // "12," is the start of an unquoted 12,50.
-		return len(c.options.listAmountReadings(text+"1")) > 0
+		return len(r.options.listMagnitudes(text+"1")) > 0
 	}
-	endsWithCurrency := strings.TrimRight(text, "0123456789.,") == text
-	return !endsWithCurrency && (!c.options.hasAllDecimals(text) || c.canStartThousandsGroup(text))
-}
-
-// canStartThousandsGroup reports whether an amount with all its decimals may be the start of a larger one, as 1.23 is of 1.234,50.
-// In a comma-delimited file 1.234,50 would have quotes, so that its cut is an error.
-func (c *ambiguityChecker) canStartThousandsGroup(text string) bool {
+	if _, _, suffix := splitAmount(text); strings.Trim(suffix, ".,") != "" {
+		return false // It ends with its currency.
+	}
 	index := strings.LastIndexAny(text, ".,")
+	if index < 0 || len(text)-index-1 < max(int(r.options.Currency.Decimals), 1) {
+		return true
+	}
 	separator, otherSeparator := DecimalPoint, DecimalComma
 	if text[index] == ',' {
 		separator, otherSeparator = otherSeparator, separator
 	}
-	isShownByFile := (c.rows.reader.Comma == ',' || c.earlierSeparators[separator]) && !c.earlierSeparators[otherSeparator]
-	_, err := parseSpreadsheetAmount(text[:index+1]+"000", c.options.Currency, otherSeparator)
-	return c.options.DecimalSeparator != separator && !isShownByFile && err == nil
-}
-
-// recordDecimalSeparator takes the valid amount of a row that has been checked.
-func (c *ambiguityChecker) recordDecimalSeparator(text string) {
-	if !strings.ContainsAny(text, ".,") || c.options.DecimalSeparator != DecimalUnspecified {
-		return
+	if r.options.DecimalSeparator != DecimalUnspecified {
+		return r.options.DecimalSeparator != separator
 	}
-	// Without the option, a valid amount with a point or a comma is valid with only one decimal separator.
-	separator := DecimalPoint
-	if _, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalPoint); err != nil {
-		separator = DecimalComma
-	}
-	c.earlierSeparators[separator] = true
-}
-
-// hasAllDecimals takes a valid amount that ends with its number.
-func (o Options) hasAllDecimals(text string) bool {
-	index := strings.LastIndexAny(text, ".,")
-	if index < 0 || len(text)-index-1 < max(int(o.Currency.Decimals), 1) {
-		return false
-	}
-	separator := text[index]
-	isGroupSeparator := strings.IndexByte(text, separator) < index ||
-		separator == ',' && o.DecimalSeparator == DecimalPoint || separator == '.' && o.DecimalSeparator == DecimalComma
-	return !isGroupSeparator
+	// It has all its decimals, unless that is a thousands separator: 1.23 is also the start of 1.234,50.
+	_, err := parseSpreadsheetAmount(text[:index+1]+"000", r.options.Currency, otherSeparator)
+	isRepeated := strings.IndexByte(text, text[index]) < index
+	return isRepeated || err == nil && (!separators[separator] || separators[otherSeparator])
 }

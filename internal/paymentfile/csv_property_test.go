@@ -12,6 +12,8 @@ import (
 
 // The oracle of this file shares no code with the reader. It tries every subset of a row's delimiters and omitted descriptions.
 
+type oracleTerms struct{ sender, recipient, amount uint64 }
+
 type oracleCell struct {
 	text     string
 	isQuoted bool
@@ -22,6 +24,9 @@ var oracleNumberPatterns = [2]*regexp.Regexp{
 	regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d\d)+,\d{3})(?:\.(\d*))?$`),
 	regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(?:\.\d{3})+)(?:,(\d+))?$`),
 }
+
+// unpayableNumberPattern matches a zero, and a number that has too many decimals or is an ambiguous index with the cell before it.
+var unpayableNumberPattern = regexp.MustCompile(`\d,\d{3,}([,;]|$)|[,;]"?0"?([,;]|$)`)
 
 // listOracleValues returns the values of text in units of 10^-decimals, and how many decimal separators give it distinct meanings.
 func listOracleValues(text string, decimals int) (values []uint64, meaningCount int) {
@@ -43,7 +48,7 @@ func listOracleValues(text string, decimals int) (values []uint64, meaningCount 
 	return values, meaningCount
 }
 
-func listOracleTerms(valueByColumn map[string]string) (terms []rowTerms) {
+func listOracleTerms(valueByColumn map[string]string) (terms []oracleTerms) {
 	var accounts []uint64
 	for _, text := range []string{valueByColumn["sender"], valueByColumn["recipient"]} {
 		values, meaningCount := listOracleValues(text, 0)
@@ -55,13 +60,13 @@ func listOracleTerms(valueByColumn map[string]string) (terms []rowTerms) {
 	amounts, _ := listOracleValues(valueByColumn["amount"], 2)
 	for _, amount := range amounts {
 		if amount > 0 && valueByColumn["uetr"] == firstUETR {
-			terms = append(terms, rowTerms{accounts[0], accounts[1], amount})
+			terms = append(terms, oracleTerms{accounts[0], accounts[1], amount})
 		}
 	}
 	return terms
 }
 
-func listOracleReadings(header []string, cells []oracleCell, delimiter string) (readings []rowTerms) {
+func listOracleReadings(header []string, cells []oracleCell, delimiter string) (readings []oracleTerms) {
 nextMask:
 	for joinMask := range 1 << (len(cells) - 1) {
 		values := []string{cells[0].text}
@@ -95,7 +100,7 @@ nextMask:
 }
 
 // generateFaultyRow returns a row as an exporter writes it that quotes some values and omits some last descriptions, and the payment that it means.
-func generateFaultyRow(random *rand.Rand) (header []string, cells []oracleCell, delimiter string, intended rowTerms) {
+func generateFaultyRow(random *rand.Rand) (header []string, cells []oracleCell, delimiter string, intended oracleTerms) {
 	pickValue := func(values ...string) string { return values[random.IntN(len(values))] }
 	delimiter = pickValue(",", ",", ";")
 	header = []string{"uetr", "sender", "recipient", "amount"}
@@ -142,13 +147,13 @@ func formatOracleRow(cells []oracleCell, delimiter string) string {
 }
 
 // readOnlyRow returns the terms of a valid file's row, and whether it would be paid.
-func readOnlyRow(text string, options Options) (terms rowTerms, isValid, isPaid bool) {
+func readOnlyRow(text string, options Options) (terms oracleTerms, isValid, isPaid bool) {
 	file, err := Read(strings.NewReader(text), options)
 	if err != nil {
 		return terms, false, false
 	}
 	payment := file.Payments[0]
-	return rowTerms{payment.Sender, payment.Recipient, payment.Amount}, true, payment.Restriction == nil
+	return oracleTerms{payment.Sender, payment.Recipient, payment.Amount}, true, payment.Restriction == nil
 }
 
 func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
@@ -161,14 +166,14 @@ func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
 		if !isValid {
 			continue
 		}
-		others := slices.DeleteFunc(listOracleReadings(header, cells, delimiter), func(terms rowTerms) bool { return terms == written })
-		hasSameSum := slices.ContainsFunc(others, func(terms rowTerms) bool { return terms.amount == written.amount })
+		others := slices.DeleteFunc(listOracleReadings(header, cells, delimiter), func(terms oracleTerms) bool { return terms == written })
+		hasSameSum := slices.ContainsFunc(others, func(terms oracleTerms) bool { return terms.amount == written.amount })
 		_, _, isPaidWithTotal := readOnlyRow(text, withExpectedTotal(options, FormatAmount(written.amount, 2)))
 		isWronglyPaid := isPaid && (len(others) > 0 || written != intended) || isPaidWithTotal && hasSameSum
-		isWronglyRefused := !isPaid && len(others) == 0 || !isPaidWithTotal && !hasSameSum
-		// The reader also considers stray quotes in a short row, which the oracle does not.
-		canHaveStrayQuotes := len(cells) < len(header) && slices.ContainsFunc(cells, func(cell oracleCell) bool { return strings.Contains(cell.text, delimiter) })
-		if isWronglyPaid || isWronglyRefused && !canHaveStrayQuotes {
+		// The oracle lists only payable readings, so only a row whose second readings are all payable must have its verdict.
+		hasOnlyPayableReadings := len(cells) == len(header) && !unpayableNumberPattern.MatchString(formatOracleRow(cells, delimiter))
+		isWronglyRefused := hasOnlyPayableReadings && (!isPaid && len(others) == 0 || !isPaidWithTotal && !hasSameSum)
+		if isWronglyPaid || isWronglyRefused {
 			t.Errorf("%q: written=%v isPaid=%t isPaidWithTotal=%t, with intended=%v and other readings=%v", text, written, isPaid, isPaidWithTotal, intended, others)
 		}
 		countByVerdict[fmt.Sprint(isPaid, isPaidWithTotal)]++

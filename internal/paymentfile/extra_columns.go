@@ -98,10 +98,14 @@ func (b *fileBuilder) checkExtraCells(columns []extraColumn, record []string, ro
 		case columnDate:
 			restriction = cmp.Or(restriction, column.wrapError(b.options.checkDateCell(cell)))
 		default:
-			restriction = cmp.Or(restriction, column.wrapError(fmt.Errorf("value=%.80q may decide whether, when or how much to pay, and is not supported", cell)))
+			restriction = cmp.Or(restriction, column.wrapError(describeCondition(cell)))
 		}
 	}
 	return restriction, err
+}
+
+func describeCondition(value string) error {
+	return fmt.Errorf("value=%.80q may decide whether, when or how much to pay, and is not supported", value)
 }
 
 // isRowNumber accepts a count from 0 or from 1.

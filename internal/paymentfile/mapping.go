@@ -1,11 +1,11 @@
 package paymentfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -39,13 +39,13 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 		}
 	}
 	extraColumns := listMappingColumns(rows)
-	rows.readRows(&validationErrors, func(line int, cells []string) {
+	rule := newRowRule(rows, extraColumns, Options{}, roleKey, roleAccount)
+	rows.readAllRows(&validationErrors, func(line int, cells []string) {
+		errorCount := len(validationErrors)
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
 		validationErrors.addError(line, mapping.addExtraCells(rows, extraColumns, line))
-		lastIndex := len(rows.record) - 1
-		isLastUnclosed := rows.lines.isUnterminated && !rows.isQuoted(lastIndex)
-		if isLastUnclosed && slices.Contains(rows.columnIndices[:2], lastIndex) && canAccountBeCut(rows.record[lastIndex]) {
-			validationErrors.addError(line, errUnterminatedRow)
+		if len(validationErrors) == errorCount {
+			validationErrors.addError(line, cmp.Or(rule.checkShortRow(), rule.checkCutValue(), rule.checkSplitValues(0)))
 		}
 	})
 	if len(validationErrors) > 0 {

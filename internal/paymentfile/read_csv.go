@@ -31,7 +31,10 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 	}
 	options := builder.options
 	extraColumns := listExtraColumns(rows, options.IgnoredColumns)
-	checker := newAmbiguityChecker(rows, extraColumns, options)
+	checker := &paymentRowChecker{
+		rowRule:    newRowRule(rows, extraColumns, options, roleKey, roleAccount, roleAccount, roleAmount, roleCurrencyOrDate),
+		separators: map[DecimalSeparator]bool{},
+	}
 	rows.readRows(&builder.errors, func(line int, cells []string) {
 		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
 		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)
@@ -51,14 +54,30 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
 		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record, len(builder.file.Payments))
 		if cmp.Or(uetrError, senderError, recipientError, amountError) == nil {
-			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), rowTerms{sender, recipient, amount}), restriction)
-			checker.recordDecimalSeparator(amountText)
+			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), amount, amountText), restriction)
 		}
 		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
 			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)
 	})
-	if len(builder.errors) == 0 {
-		checker.restrictUncertainAmounts(builder.file.Payments)
+	hasTotal, restriction := builder.checkTitles(rows)
+	if controlError := rows.lines.controlError; controlError.Cause != nil {
+		restriction = controlError
+		if len(builder.errors) > 0 {
+			builder.errors.addError(controlError.Line, controlError.Cause) // It may be the cause of the others.
+		}
+	}
+	if len(builder.errors) > 0 {
+		return nil
+	}
+	if hasTotal || options.ExpectedTotal != nil { // Read compares the latter afterwards.
+		checker.confirmAmounts()
+	}
+	payments := builder.file.Payments
+	for _, uncertain := range checker.uncertainAmounts {
+		payments[uncertain.paymentIndex].Restriction = cmp.Or(payments[uncertain.paymentIndex].Restriction, uncertain.restriction)
+	}
+	for index := range payments {
+		payments[index].Restriction = cmp.Or(restriction, payments[index].Restriction)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func ReadIntegerTable(input io.Reader, columns []string, separator DecimalSepara
 		}
 	}
 	values := make([]uint64, len(columns))
-	rows.readRows(&validationErrors, func(line int, cells []string) {
+	rows.readAllRows(&validationErrors, func(line int, cells []string) {
 		for index, name := range columns {
 			values[index], err = parseSpreadsheetNumber(cells[index], 0, separator)
 			if err != nil {

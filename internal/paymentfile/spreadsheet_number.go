@@ -110,3 +110,41 @@ func isValidGrouping(groups []string) bool {
 	return len(first) >= 1 && len(first) <= width && first[0] != '0' && len(last) == 3 &&
 		containsOnlyDigits(strings.Join(groups, ""))
 }
+
+// listNumberReadings returns the values that text has with either decimal separator.
+func listNumberReadings(text string, decimals uint8) (values []uint64) {
+	if !containsDigit(text) {
+		return nil
+	}
+	for _, separator := range [...]DecimalSeparator{DecimalPoint, DecimalComma} {
+		if value, err := parseSpreadsheetNumber(text, decimals, separator); err == nil {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// hasNumberSyntax also accepts a number with too many digits, and scientific notation.
+func hasNumberSyntax(text string) bool {
+	_, isPointValid := normalizeNumber(text, ".", ',')
+	_, isCommaValid := normalizeNumber(text, ",", '.')
+	return isPointValid || isCommaValid || startsWithDigit(text) && scientificPattern.MatchString(text)
+}
+
+// splitAmount separates the digits of text, with their separators, from what surrounds them.
+func splitAmount(text string) (prefix, number, suffix string) {
+	start, end := strings.IndexAny(text, decimalDigits), strings.LastIndexAny(text, decimalDigits)+1
+	if start < 0 {
+		return text, "", ""
+	}
+	start = len(strings.TrimRight(text[:start], ".,"))
+	return text[:start], text[start:end], text[end:]
+}
+
+const decimalDigits = "0123456789"
+
+func startsWithDigit(text string) bool { return text != "" && text[0] >= '0' && text[0] <= '9' }
+
+func containsDigit(text string) bool { return strings.ContainsAny(text, decimalDigits) }
+
+func isInteger(text string) bool { return text != "" && containsOnlyDigits(text) }

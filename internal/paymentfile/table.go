@@ -18,19 +18,19 @@ const (
 	csvFormatVersion  = "1"
 )
 
-var errUnterminatedRow = errors.New("the last row has no line end, so the file may be cut; if it is complete, add a line end")
-
 // table reads named columns from CSV as spreadsheets save it.
 type table struct {
-	lines         *lineReader
-	reader        *csv.Reader
-	record        []string // All cells of the current row, trimmed.
-	usedWidth     int      // Cell count of record, without trailing empty cells.
-	titleLines    []string // The lines above the header.
-	header        []string // Normalized column names, without trailing unnamed columns.
-	headerWidth   int      // Cell count of the header, with trailing unnamed columns.
-	columnNames   []string
-	columnIndices []int // Index in header of each of columnNames, or -1.
+	lines      *lineReader
+	reader     *csv.Reader
+	record     []string // All cells of the current row, trimmed.
+	usedWidth  int      // Cell count of record, without trailing empty cells.
+	titleLines []string // The lines above the header.
+	// headerStartIndex of titleLines precede the header, whose wrapped cells take the others.
+	headerStartIndex int
+	header           []string // Normalized column names, without trailing unnamed columns.
+	headerWidth      int      // Cell count of the header, with trailing unnamed columns.
+	columnNames      []string
+	columnIndices    []int // Index in header of each of columnNames, or -1.
 	// isKey recognizes a value of the first required column.
 	isKey func(string) bool
 }
@@ -52,7 +52,7 @@ func openTable(text io.Reader, isKey func(string) bool, required []string, optio
 			return nil, errors.New("the file is a ZIP archive or a workbook, expected CSV; save it as CSV UTF-8")
 		}
 		for _, delimiter := range csvDelimiters {
-			header := parseHeader(t.titleLines, string(line), delimiter)
+			header, startIndex := parseHeader(t.titleLines, string(line), delimiter)
 			quoteError := t.checkEnclosedRows(header, delimiter)
 			for index, name := range header {
 				header[index] = normalizeColumnName(name)
@@ -62,7 +62,7 @@ func openTable(text io.Reader, isKey func(string) bool, required []string, optio
 				return nil, LineError{len(t.titleLines) + 1, quoteError}
 			}
 			if len(missing) == 0 {
-				t.reader = newCSVReader(t.lines, delimiter)
+				t.reader, t.headerStartIndex = newCSVReader(t.lines, delimiter), startIndex
 				return t, t.setHeader(header)
 			}
 			if len(missing) < len(fewestMissing) {
@@ -75,16 +75,16 @@ func openTable(text io.Reader, isKey func(string) bool, required []string, optio
 		maxTitleLineCount+1, strings.Join(fewestMissing, ", "), strings.Join(required, ","))
 }
 
-// parseHeader returns the record that ends with the line text, and starts in earlierLines
+// parseHeader returns the record that ends with the line text, and starts at startIndex of earlierLines
 // if a cell is wrapped. It returns nil for a title, which need not be valid CSV.
-func parseHeader(earlierLines []string, text string, delimiter rune) []string {
+func parseHeader(earlierLines []string, text string, delimiter rune) (record []string, startIndex int) {
 	for index := len(earlierLines); ; index-- {
 		reader := newCSVReader(strings.NewReader(text), delimiter)
 		if record, err := reader.Read(); err == nil && reader.InputOffset() == int64(len(text)) {
-			return record
+			return record, index
 		}
 		if index == 0 || len(text) > MaxLineBytes {
-			return nil
+			return nil, 0
 		}
 		text = earlierLines[index-1] + "\n" + text
 	}
@@ -215,6 +215,12 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 		}
 		handleRow(line, cells)
 	}
+}
+
+// readAllRows is readRows for a file without restrictions, in which a control character is an error.
+func (t *table) readAllRows(validationErrors *ValidationErrors, handleRow func(line int, cells []string)) {
+	t.readRows(validationErrors, handleRow)
+	validationErrors.addError(t.lines.controlError.Line, t.lines.controlError.Cause)
 }
 
 func isColumnName(cell, name string) bool { return normalizeColumnName(cell) == name }

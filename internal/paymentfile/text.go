@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -48,7 +49,9 @@ type lineReader struct {
 	lineOffsets []int
 	// isUnterminated is set if the last line that was read has no line end.
 	isUnterminated bool
-	unread         bytes.Buffer
+	// controlError is for the first control character, which a lost write leaves in place of whole rows.
+	controlError LineError
+	unread       bytes.Buffer
 }
 
 func newLineReader(input io.Reader) *lineReader {
@@ -91,6 +94,9 @@ func (r *lineReader) readLine() ([]byte, error) {
 	case !hasLine:
 		return nil, io.EOF
 	}
+	if index := slices.IndexFunc(line, isControlByte); index >= 0 && r.controlError.Cause == nil {
+		r.controlError = LineError{r.lineCount, fmt.Errorf("control character %U, expected text: the file may be damaged; export it again", line[index])}
+	}
 	if bytes.Contains(line, []byte(`" `)) {
 		line = spaceAfterQuotePattern.ReplaceAll(line, []byte(`"$1`))
 	}
@@ -100,6 +106,8 @@ func (r *lineReader) readLine() ([]byte, error) {
 	}
 	return line, nil
 }
+
+func isControlByte(value byte) bool { return value < ' ' && value != '\t' || value == 0x7f }
 
 // Read returns at most one line, so that a buffering reader does not read past its record.
 func (r *lineReader) Read(buffer []byte) (int, error) {

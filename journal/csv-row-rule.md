@@ -1,0 +1,51 @@
+# One rule for ambiguous CSV rows
+
+**Problem.** The reader searched for every valid assignment of a row's cells to its columns, and paid if it found no second one. So it paid each misreading that it had not foreseen: [1249](bug-1249-split-unpayable-amount.md), [1250](bug-1250-short-row-hides-condition.md) and [1251](bug-1251-split-account-index.md).
+
+**The rule** (`csv_row_rule.go`, for payment files and mappings):
+
+- A row is ambiguous if one value may extend over the next cells, and each later value then still has the *syntax* of its column.
+- A short row may omit only its last descriptions, and no earlier description may look like the next required value.
+- A total lifts a refusal only if each other reading has another magnitude.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A review's rule: every cell, a last line end, and unquoted descriptions that start with a letter | Not built. It refuses what spreadsheets save, such as the invoice `4711`, and not every spreadsheet can be told to quote it |
+| Ask of each column alone whether a later cell looks like its value | Rejected on paper. It refuses `1,200,100,Rent,4711`, in which no single shift fits both the recipient and the amount |
+| **One shift for all later values, checked from right to left** | Chosen |
+| Let a total lift only if all other readings are larger, or all smaller, so that no subset can cancel (bug 109) | Rejected on paper. `name,amount,invoice` has both signs in most correct files, which would have no remedy but moving a column |
+
+The first version passed the test with a faulty exporter, but not the older enumeration of readings: it missed `,50` as an amount after an omitted name. It also refused the account `2` before the note `0`, whose second reading is the same account.
+
+## Where two aims conflict
+
+The same bytes can come from a spreadsheet and from a faulty exporter.
+
+| Row | Decision |
+|---|---|
+| `12,4711` under `amount,note`, also `12,50 chairs` | It now needs a total. It has the form of `12,5600000001` and `12,50 kr` |
+| `1,200,50.00,4711` under `sender,recipient,amount,invoice` | It now needs a total, because the sender may be 1,200 |
+| A last `12.50` without a line end or an earlier amount with decimals | It now needs a line end or a total (bug 921) |
+| An unmapped BIC or IBAN in a last description | It is not taken for a moved account. No total could lift that refusal |
+| `Bob,100.50,3 chairs` under `name,amount,note` | It is paid. A moved amount has only a sign, a symbol or an ISO 4217 code |
+| A row with every cell | It is taken to omit only last cells, as before. Otherwise `4711,12` under `invoice,amount` would be ambiguous |
+| A valid currency or date in its own column, after the amount | No description extends over it, as before |
+
+## Tests
+
+`TestFaultyRowIsRefusedOrReadAsMeant` has 60,000 payment rows and 3,000 mapping rows of an exporter that quotes nothing, and fails on fc491c25. `TestSpreadsheetRowsNeedNoTotal` has 2,000 files with minimal quotes, and passes on both versions. `TestVerdictEqualsEnumerationOfReadings` still forbids every wrong payment, but requires a payment only of rows with every cell and no unpayable second reading. Of 275 re-saved forms of four files, only the four with a control character in a description are newly refused.
+
+## Cost
+
+The 489 lines of the search and its checks became 357. With 110 lines for [titles](bug-1246-conditions-above-header.md), the helpers for numbers and the check for control characters, the package grew from 4,289 lines to 4,347.
+
+CPU time of a program that only reads the file, in three alternate runs on two cores of a shared machine:
+
+| Last columns | Rows | fc491c25 | New |
+|---|---|---|---|
+| `name,amount,note,invoice` | 3 | 9 to 10 ms | 7 to 10 ms |
+| `amount` | 300,000 | 1.63 to 1.69 s | 1.51 to 1.57 s |
+| `name,amount,note` | 300,000 | 2.11 to 2.52 s | 1.39 to 1.80 s |
+| `name,amount,invoice`, every row ambiguous | 300,000 | 3.13 to 3.49 s | 2.53 to 3.03 s |
