@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -37,6 +38,7 @@ type Connection struct {
 
 	port         *Port
 	socket       *net.TCPConn
+	limited      *connlimit.LimitedConnection // The socket below TLS.
 	isLink       atomic.Bool
 	lastActivity atomic.Int64 // In Unix nanoseconds.
 
@@ -173,7 +175,9 @@ func (c *Connection) CloseWithError(cause error) {
 	}
 	if goodbye != nil {
 		c.SendGoodbye(goodbye)
-		_, _ = io.Copy(io.Discard, c.Conn)
+		if _, err := io.Copy(io.Discard, c.Conn); errors.Is(err, connlimit.ErrReadLimit) {
+			_, _ = io.Copy(io.Discard, c.socket)
+		}
 	}
 	c.Abort()
 	c.port.logger.Debug("direct connection ended", "key", fmt.Sprintf("%#x", c.Key), "error", cause)

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/big"
 	"net"
 	"net/netip"
@@ -112,10 +113,16 @@ func (p *Port) Serve() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connection := &Connection{Conn: tls.Server(rawsocket.Wrap(raw), p.tlsConfig), socket: raw.(*net.TCPConn), port: p, IsInbound: true}
+		connection := p.newConnection(raw, tls.Server)
+		connection.IsInbound = true
 		p.handshakes.PutFromSource(connection, raw, connlimit.ParseSource(raw.RemoteAddr().String()))
 		go p.acceptConnection(connection)
 	}
+}
+
+func (p *Port) newConnection(socket net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn) *Connection {
+	limited := connlimit.LimitHandshake(rawsocket.Wrap(socket))
+	return &Connection{Conn: newTLSConnection(limited, p.tlsConfig), socket: socket.(*net.TCPConn), limited: limited, port: p}
 }
 
 func (p *Port) acceptConnection(connection *Connection) {
@@ -146,7 +153,7 @@ func (p *Port) DialRepeatedly(ctx context.Context, node wire.RouteNode, repeatIn
 	if err != nil {
 		return nil, err
 	}
-	connection := &Connection{Conn: tls.Client(rawsocket.Wrap(raw), p.tlsConfig), socket: raw.(*net.TCPConn), port: p}
+	connection := p.newConnection(raw, tls.Client)
 	defer context.AfterFunc(ctx, connection.Abort)()
 	if err := p.performHandshake(connection, &node.PublicKey); err != nil {
 		connection.CloseWithError(err)
@@ -186,6 +193,7 @@ func (p *Port) performHandshake(connection *Connection, expectedKey *types.EdKey
 	if err := p.exchangeHello(connection); err != nil {
 		return err
 	}
+	connection.limited.RemainingBytes = math.MaxInt
 	p.registerConnection(connection)
 	return connection.SetDeadline(time.Time{})
 }

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -27,10 +28,11 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 	if current == nil {
 		current = &peer{
 			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]*sessionWriter{}, primary: connection,
-			decided: make(chan struct{}), closed: make(chan struct{}),
+			decided: make(chan struct{}), closed: make(chan struct{}), stateChanged: make(chan struct{}), inspectedRPCs: make(chan struct{}, 1),
 			source: getSource(connection.RemoteMultiaddr()), probeStarted: make(chan struct{}), probeStatuses: make(chan *wire.Status, 1),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
+		current.ctx, current.cancel = context.WithCancel(h.ctx)
 		current.key, _ = toNodeKey(id)
 		current.status.Key, current.status.ConnectedAt = current.key, current.connectedAt
 		for dialed, record := range h.discovery.records {
@@ -70,6 +72,7 @@ func (p *peer) closeExcessConnections() {
 }
 
 func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
+	h.host.Peerstore().RemovePeer(connection.RemotePeer()) // The swarm stores the key of every connection.
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	current := h.peers[connection.RemotePeer()]
@@ -82,7 +85,9 @@ func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
 		h.setPeerState(current, peerClosing)
 		current.helloTimer.Stop()
 		close(current.closed)
+		current.cancel()
 		delete(h.peers, current.id)
+		h.gossip.backlogs.removePeer(current.id) // Gossipsub drops the queue of a stream that never opened without a trace.
 		signalChannel(h.wakeDialer)
 	} else if current.primary == connection {
 		current.primary = slices.Collect(maps.Keys(current.writers))[0]

@@ -13,8 +13,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
-	"github.com/libp2p/go-libp2p/core/host"
-	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/event"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
@@ -34,6 +33,8 @@ const (
 
 type gossipState struct {
 	router          *pubsub.PubSub
+	peerEmitter     event.Emitter
+	backlogs        sendBacklogs
 	prefix          string
 	admission       admission
 	operationQuotas [types.MaxMembers]operationQuota
@@ -44,24 +45,6 @@ type gossipState struct {
 	relays map[string]pubsub.RelayCancelFunc
 }
 
-// gossipHost passes gossipsub a stream only once its peer is accepted, because a decoded RPC can take
-// far more memory than its bytes.
-type gossipHost struct {
-	host.Host
-	port *Host
-}
-
-func (g gossipHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
-	g.Host.SetStreamHandler(id, func(stream network.Stream) {
-		current := g.port.attachConnection(stream.Conn())
-		if current == nil || !g.port.waitForAcceptance(current.id) {
-			_ = stream.Reset()
-			return
-		}
-		handle(stream)
-	})
-}
-
 // computeMessageID returns the id by which gossip detects duplicates (GOSSIP-1).
 func computeMessageID(message *pubsubpb.Message) string {
 	merkle.ClearVectorState() // See merkle.HashBytes.
@@ -69,7 +52,7 @@ func computeMessageID(message *pubsubpb.Message) string {
 	hash.Write([]byte(message.GetTopic()))
 	hash.Write([]byte{0})
 	hash.Write(message.GetData())
-	return string(hash.Sum(nil)[:20])
+	return string(hash.Sum(nil)[:messageIDSize])
 }
 
 // startGossip configures and starts the gossip router (GOSSIP-2). The only score is the one that silences unauthenticated peers
@@ -78,11 +61,15 @@ func (h *Host) startGossip() (err error) {
 	h.gossip.prefix = fmt.Sprintf("/puddlewick/2/%x/", h.Network.GenesisRoot[:8])
 	h.gossip.topics, h.gossip.relays = map[string]*pubsub.Topic{}, map[string]pubsub.RelayCancelFunc{}
 	h.gossip.admission.reservations = map[*pubsubpb.Message]reservation{}
+	h.gossip.backlogs.counts = map[libp2ppeer.ID]int{}
+	if h.gossip.peerEmitter, err = h.host.EventBus().Emitter(new(event.EvtPeerIdentificationCompleted)); err != nil {
+		return err
+	}
 	parameters := pubsub.DefaultGossipSubParams()
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
 	parameters.HeartbeatInterval = min(2*time.Second, h.slotDuration/3)
 	// One round of IHAVE gives a node about six offers of each message that its mesh has lost.
-	parameters.HistoryGossip = 1
+	parameters.HistoryGossip, parameters.MaxIHaveLength = 1, maxRequestedIDs
 	parameters.PruneBackoff = max(h.slotDuration, time.Second)
 	parameters.UnsubscribeBackoff = parameters.PruneBackoff
 	getScore := func(id libp2ppeer.ID) float64 {
@@ -113,17 +100,22 @@ func (h *Host) startGossip() (err error) {
 
 // inspectRPC removes from an inbound RPC what must not reach the seen cache (NET-SESSION-3, GOSSIP-5).
 func (h *Host) inspectRPC(id libp2ppeer.ID, rpc *pubsub.RPC) error {
-	// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
+	if current := h.lockAndGetPeer(id); current != nil {
+		signalChannel(current.inspectedRPCs)
+	}
+	// The peer may have left since the RPC was read.
 	member, isAuthenticated := h.findMember(id)
 	if !isAuthenticated {
 		rpc.Publish, rpc.Control = nil, nil
 	}
+	h.filterControl(id, rpc.Control)
+	clockSlot := h.getClockSlot()
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
 		name, hasPrefix := strings.CutPrefix(message.GetTopic(), h.gossip.prefix)
 		if !hasPrefix || !slices.Contains(gossip.ListTopics(), name) || !h.gossip.isSubscribed.Load() {
 			return true
 		}
-		isAdmitted := !hasExtraFields(message) && h.gossip.admission.reserveMessage(member, message)
+		isAdmitted := !hasExtraFields(message) && h.gossip.admission.reserveMessage(member, message, clockSlot)
 		if !isAdmitted {
 			h.Handler.CountGossip(name, "dropped", len(message.GetData()))
 		}
@@ -132,13 +124,19 @@ func (h *Host) inspectRPC(id libp2ppeer.ID, rpc *pubsub.RPC) error {
 	return nil
 }
 
+func (h *Host) getClockSlot() int64 { return h.Network.GetSlotAt(h.Handler.GetTimeMs()) }
+
 func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
 	if topic := h.gossip.topics[name]; topic != nil {
 		return topic, nil
 	}
 	validate := func(_ context.Context, from libp2ppeer.ID, message *pubsub.Message) pubsub.ValidationResult {
 		defer h.gossip.admission.releaseMessage(message.Message)
-		return h.validateMessage(name, from, message.GetData())
+		result := h.validateMessage(name, from, message.GetData())
+		if result != pubsub.ValidationAccept {
+			h.gossip.admission.countUnaccepted(message.Message, h.getClockSlot())
+		}
+		return result
 	}
 	if err := h.gossip.router.RegisterTopicValidator(h.gossip.prefix+name, validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages)); err != nil {
 		return nil, err
@@ -214,7 +212,7 @@ func (h *Host) Publish(name string, data []byte) error {
 	return topic.Publish(h.ctx, data)
 }
 
-// tracer counts the messages that never reach validation.
+// tracer counts the messages that never reach validation, and the unsent RPCs.
 type tracer struct{ host *Host }
 
 func (t tracer) countMessage(message *pubsubpb.Message, result string, size int) {
@@ -243,16 +241,21 @@ func (t tracer) DropRPC(rpc *pubsub.RPC, _ libp2ppeer.ID) {
 	}
 }
 
-func (tracer) OnNewOutboundStream(libp2ppeer.ID, protocol.ID)             {}
-func (tracer) OnClosedOutboundStream(libp2ppeer.ID)                       {}
-func (tracer) Join(string)                                                {}
-func (tracer) Leave(string)                                               {}
-func (tracer) Graft(libp2ppeer.ID, string)                                {}
-func (tracer) Prune(libp2ppeer.ID, string)                                {}
-func (tracer) ValidateMessage(*pubsub.Message)                            {}
-func (tracer) DeliverMessage(*pubsub.Message)                             {}
-func (tracer) ThrottlePeer(libp2ppeer.ID)                                 {}
-func (tracer) RecvRPC(*pubsub.RPC)                                        {}
-func (tracer) SendRPC(*pubsub.RPC, libp2ppeer.ID)                         {}
-func (tracer) SendRPCCompleted(*pubsub.RPC, libp2ppeer.ID, time.Duration) {}
-func (tracer) UndeliverableMessage(*pubsub.Message)                       {}
+func (t tracer) SendRPC(_ *pubsub.RPC, id libp2ppeer.ID) { t.host.gossip.backlogs.addCount(id, 1) }
+
+func (t tracer) SendRPCCompleted(_ *pubsub.RPC, id libp2ppeer.ID, _ time.Duration) {
+	t.host.gossip.backlogs.addCount(id, -1)
+}
+
+func (t tracer) OnClosedOutboundStream(id libp2ppeer.ID) { t.host.gossip.backlogs.removePeer(id) }
+
+func (tracer) OnNewOutboundStream(libp2ppeer.ID, protocol.ID) {}
+func (tracer) Join(string)                                    {}
+func (tracer) Leave(string)                                   {}
+func (tracer) Graft(libp2ppeer.ID, string)                    {}
+func (tracer) Prune(libp2ppeer.ID, string)                    {}
+func (tracer) ValidateMessage(*pubsub.Message)                {}
+func (tracer) DeliverMessage(*pubsub.Message)                 {}
+func (tracer) ThrottlePeer(libp2ppeer.ID)                     {}
+func (tracer) RecvRPC(*pubsub.RPC)                            {}
+func (tracer) UndeliverableMessage(*pubsub.Message)           {}

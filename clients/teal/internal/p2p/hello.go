@@ -75,6 +75,8 @@ func (h *Host) checkCredential(current *peer) {
 			h.setPeerState(current, peerAuthenticated)
 			current.wakeWriters()
 		}
+		h.buffers.assignMember(current.id, current.getMember())
+		go h.startGossipWith(current.id)
 		if replaced := h.Book.AddFromHello(current.hello.ToPeerEntry(current.key)); replaced != nil {
 			for _, writer := range current.writers { // Two nodes with one key are one peer here, and only one of them acts on it.
 				writer.replacedEntry = replaced

@@ -5,6 +5,7 @@ package p2p
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,16 +17,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/libp2p/go-libp2p"
-	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/control"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
-	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 	"golang.org/x/time/rate"
@@ -42,17 +38,8 @@ const (
 	sessionProtocol = "/puddlewick/2/session"
 	requestProtocol = "/puddlewick/2/request"
 	partsProtocol   = "/puddlewick/2/parts"
-	// A stream's window must be a power of two:
-	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
-	// It returns credit only once half of a window is used, and the other half takes the 8 outstanding parts of
-	// PART-REQUEST-1 in one round trip.
-	initialStreamWindowBytes = 2 << 20
-	maxStreamWindowBytes     = 4 << 20
-	// The round trip only tunes window growth, and each measurement wakes both peers.
-	roundTripInterval = 10 * time.Minute
 	// Simultaneous dials make two connections, and a restarted peer two more.
 	maxConnectionsPerPeer      = 4
-	maxStreamsPerPeer          = 64
 	maxConnectionAgeDifference = 10 * time.Second
 
 	maxUnauthenticatedConnections = 1024
@@ -137,7 +124,8 @@ type Host struct {
 	serveLimiter  *rate.Limiter
 	wakeDialer    chan struct{}
 	versionWarner *wire.VersionWarner
-	// unauthenticated has the inbound connections without an accepted Hello, by remote address.
+	buffers       *bufferLimits
+	// unauthenticated has the inbound connections without an accepted Hello and those of dismissed newcomers, by remote address.
 	unauthenticated *connlimit.Set[string]
 
 	// mutex guards the fields below. It is never held during a blocking call into libp2p.
@@ -145,6 +133,7 @@ type Host struct {
 	peers            map[libp2ppeer.ID]*peer
 	discovery        discovery
 	memberServeSlots map[uint64]chan struct{}
+	rpcLimits        map[uint64]*rpcLimits
 	penalties        map[types.EdKey]*penalty
 	exchange         *broadcast.Exchange
 	exchangeTimer    *time.Timer
@@ -173,21 +162,13 @@ func New(parameters Parameters) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	multiplexer := *yamux.DefaultTransport
-	multiplexer.MeasureRTTInterval = roundTripInterval
-	multiplexer.MaxStreamWindowSize = maxStreamWindowBytes
-	multiplexer.InitialStreamWindowSize, multiplexer.MaxIncomingStreams = initialStreamWindowBytes, maxStreamsPerPeer
-	// NET-TRANSPORT-1. This package enforces its own limits, so libp2p's managers are off.
-	h.host, err = libp2p.New(
-		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()),
-		libp2p.Security(libp2ptls.ID, h.newSecurityTransport), libp2p.Muxer(yamux.ID, &multiplexer),
-		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{h}),
-		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
-	)
+	h.buffers, h.rpcLimits = newBufferLimits(), map[uint64]*rpcLimits{}
+	h.host, err = h.newLibp2pHost(key)
 	if err != nil {
 		return nil, fmt.Errorf("create the libp2p host: %w", err)
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.host.SetStreamHandler(identifyProtocol, answerIdentify)
 	h.host.SetStreamHandler(sessionProtocol, h.readSession)
 	h.host.SetStreamHandler(requestProtocol, h.serveStream)
 	h.host.SetStreamHandler(partsProtocol, h.readParts)
@@ -221,7 +202,7 @@ func (h *Host) Close() error {
 	for _, done := range closed {
 		<-done
 	}
-	return h.host.Close()
+	return errors.Join(h.host.Close(), h.host.Peerstore().Close())
 }
 
 // GetPeerID returns the host's libp2p id.

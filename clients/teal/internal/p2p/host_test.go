@@ -24,11 +24,13 @@ const testTimeout = time.Minute
 
 // testHandler is a ready node that accepts every credential and message.
 type testHandler struct {
-	hello      wire.Hello
-	assembled  chan *types.SignedBlock
-	validate   func()
-	onGetHello func()
-	hasDropped atomic.Bool
+	hello     wire.Hello
+	assembled chan *types.SignedBlock
+	validate  func()
+	// validationErr is the result of every validation.
+	validationErr error
+	onGetHello    func()
+	hasDropped    atomic.Bool
 	// probe, if not nil, makes it a syncing node that knows no member, and decides each probe.
 	probe func(context.Context, *wire.PeerStatus) bool
 }
@@ -41,7 +43,7 @@ func (h *testHandler) GetHello() *wire.Hello {
 }
 
 func (h *testHandler) ImportAssembled(block *types.SignedBlock) { h.assembled <- block }
-func (h *testHandler) ValidateGossip(string, []byte) error      { h.validate(); return nil }
+func (h *testHandler) ValidateGossip(string, []byte) error      { h.validate(); return h.validationErr }
 func (*testHandler) GetStatus() *wire.Status                    { return &wire.Status{IsReady: true} }
 func (*testHandler) HasSyncedMarker() bool                      { return true }
 func (h *testHandler) IsSyncing() bool                          { return h.probe != nil }

@@ -25,7 +25,7 @@ func (h *Host) validateOperation(from libp2ppeer.ID, data []byte) error {
 	quota := &h.gossip.operationQuotas[member]
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
-	if clockSlot := h.Network.GetSlotAt(h.Handler.GetTimeMs()); clockSlot != quota.clockSlot {
+	if clockSlot := h.getClockSlot(); clockSlot != quota.clockSlot {
 		quota.clockSlot, quota.failureCount = clockSlot, 0
 	}
 	if !isAuthenticated || quota.failureCount == maxFailedOperationsPerSlot {

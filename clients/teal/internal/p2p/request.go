@@ -81,9 +81,9 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 		defer func() { <-current.requestSlots }()
 		timeout = wire.GetResponseTimeout(h.slotDuration)
 	}
-	openCtx, cancel := context.WithTimeout(network.WithNoDial(ctx, "request"), timeout)
+	openCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stream, err := h.host.NewStream(openCtx, current.id, requestProtocol)
+	stream, err := h.openPeerStream(openCtx, current.id, requestProtocol)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
 		err = h.exchangeFrames(stream, kind, request, timeout, receive)

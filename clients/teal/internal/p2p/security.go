@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/rawsocket"
 )
 
@@ -34,7 +35,7 @@ type securityTransport struct {
 	host     *Host
 }
 
-func (h *Host) newSecurityTransport(_ protocol.ID, key crypto.PrivKey) (*securityTransport, error) {
+func (h *Host) newSecurityTransport(key crypto.PrivKey) (*securityTransport, error) {
 	identity, err := libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(&x509.Certificate{
 		SerialNumber: big.NewInt(1), Subject: pkix.Name{SerialNumber: "1"}, NotBefore: time.Unix(0, 0),
 		NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
@@ -57,7 +58,8 @@ func (t *securityTransport) runHandshake(ctx context.Context, socket net.Conn, i
 	newConnection func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := t.identity.ConfigForPeer(id)
 	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
-	secured := &securedConnection{Conn: newConnection(rawsocket.Wrap(socket), config), localID: toPeerID(t.host.ownKey)}
+	limited := connlimit.LimitHandshake(rawsocket.Wrap(socket))
+	secured := &securedConnection{Conn: newConnection(limited, config), socket: limited, localID: toPeerID(t.host.ownKey)}
 	err := secured.HandshakeContext(ctx)
 	if err == nil {
 		secured.remoteKey = <-verifiedKeys // Sessions are never resumed, so each handshake verifies a key.
@@ -79,8 +81,15 @@ func (t *securityTransport) meterConnection(secured sec.SecureConn, err error) (
 // securedConnection implements sec.SecureConn.
 type securedConnection struct {
 	*tls.Conn
+	socket            *connlimit.LimitedConnection
 	localID, remoteID libp2ppeer.ID
 	remoteKey         crypto.PubKey
+}
+
+// Read bounds what crypto/tls takes in before it returns data.
+func (c *securedConnection) Read(buffer []byte) (int, error) {
+	c.socket.RemainingBytes = connlimit.MaxHandshakeBytes
+	return c.Conn.Read(buffer)
 }
 
 func (c *securedConnection) LocalPeer() libp2ppeer.ID       { return c.localID }

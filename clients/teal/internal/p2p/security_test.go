@@ -40,7 +40,7 @@ func TestOnlyAcceptedPeerIsReadPastTheByteLimit(t *testing.T) {
 
 func TestCertificateDatesDoNotDependOnTheClock(t *testing.T) {
 	host := startHost(t, time.Hour, &testHandler{})
-	transport, err := host.newSecurityTransport("", host.host.Peerstore().PrivKey(host.host.ID()))
+	transport, err := host.newSecurityTransport(host.host.Peerstore().PrivKey(host.host.ID()))
 	testchain.Check(t, err)
 	config, _ := transport.identity.ConfigForPeer("")
 	certificate, err := x509.ParseCertificate(config.Certificates[0].Certificate[0])

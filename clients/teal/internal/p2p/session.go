@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -18,12 +19,14 @@ import (
 )
 
 const (
-	helloTimeout     = 5 * time.Second
-	goodbyeTimeout   = time.Second
-	dismissalDelay   = 2 * time.Second
-	maxStatusesSent  = 16
-	maxStatusesTaken = 64
-	avoidanceSlots   = 32
+	helloTimeout   = 5 * time.Second
+	goodbyeTimeout = time.Second
+	dismissalDelay = 2 * time.Second
+	// maxSessionStreams leaves room on a connection for a stream that the peer has closed and whose reader still runs.
+	maxSessionStreams = 2
+	maxStatusesSent   = 16
+	maxStatusesTaken  = 64
+	avoidanceSlots    = 32
 )
 
 type peerState int
@@ -56,6 +59,13 @@ type peer struct {
 	decided, closed                    chan struct{}
 	requestSlots, serveSlots           chan struct{}
 	servedStreamCount, partStreamCount atomic.Int32
+	// ctx ends when the peer is disconnected.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stateChanged is closed and replaced at each change of state.
+	stateChanged chan struct{}
+	// inspectedRPCs is signalled when gossipsub takes one of the peer's RPCs from its queue.
+	inspectedRPCs chan struct{}
 	// partStream is the outbound part stream or nil. It belongs to the goroutine of sendParts.
 	partStream network.Stream
 
@@ -89,6 +99,8 @@ type peer struct {
 type sessionWriter struct {
 	wake        chan struct{}
 	isStatusDue bool
+	// readerCount is the number of inbound session streams on the connection. Each may hold a frame.
+	readerCount atomic.Int32
 	// replacedEntry is due as frame 9, unless it is nil (NET-KEY-1).
 	replacedEntry *wire.PeerEntry
 	// sentBacking is the last Backing frame of this session, or nil. It belongs to the goroutine of writeSession.
@@ -98,6 +110,8 @@ type sessionWriter struct {
 func (h *Host) setPeerState(current *peer, next peerState) {
 	previous := current.state
 	current.state = next
+	close(current.stateChanged)
+	current.stateChanged = make(chan struct{})
 	current.wasAccepted = current.wasAccepted || next == peerAuthenticated // Anyone who has a record can pass a probe.
 	if (previous == peerPending || previous == peerProbed) && next != peerProbed {
 		close(current.decided)
@@ -225,6 +239,17 @@ func (h *Host) readSession(stream network.Stream) {
 	if current == nil {
 		return
 	}
+	h.mutex.Lock()
+	writer := current.writers[stream.Conn()]
+	h.mutex.Unlock()
+	if writer == nil {
+		return
+	}
+	readerCount := writer.readerCount.Add(1)
+	defer writer.readerCount.Add(-1)
+	if readerCount > maxSessionStreams || readerCount > 1 && !h.waitForAcceptance(current.id) {
+		return
+	}
 	reader, hasHello := bufio.NewReaderSize(stream, 512), false
 	var err error
 	for err == nil {
@@ -234,7 +259,7 @@ func (h *Host) readSession(stream network.Stream) {
 		if err == nil {
 			h.mutex.Lock()
 			err = h.handleFrame(current, kind, payload, &hasHello)
-			if kind == wire.KindHello && current.isKept() {
+			if kind == wire.KindHello && current.isKept() && !current.isDismissed {
 				h.unauthenticated.Remove(stream.Conn().RemoteMultiaddr().String())
 			}
 			h.mutex.Unlock()

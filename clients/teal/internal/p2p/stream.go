@@ -1,11 +1,14 @@
 package p2p
 
 import (
+	"context"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multistream"
 	"golang.org/x/time/rate"
 )
@@ -20,13 +23,26 @@ func (s negotiatingStream) Read(buffer []byte) (int, error) { return s.negotiato
 
 func (s negotiatingStream) Write(data []byte) (int, error) { return s.negotiator.Write(data) }
 
-// openStream opens a stream without the round trips of identify and of protocol negotiation.
-func (h *Host) openStream(connection network.Conn, protocolID string) (network.Stream, error) {
+// openStream opens a stream without the round trip of protocol negotiation.
+func (h *Host) openStream(connection network.Conn, protocolID protocol.ID) (network.Stream, error) {
 	stream, err := connection.NewStream(h.ctx)
 	if err != nil {
 		return nil, err
 	}
-	return negotiatingStream{stream, multistream.NewMSSelect(stream, protocolID)}, nil
+	return selectProtocol(stream, protocolID)
+}
+
+// openPeerStream is openStream on the connection that libp2p prefers. It does not dial.
+func (h *Host) openPeerStream(ctx context.Context, id libp2ppeer.ID, protocolID protocol.ID) (network.Stream, error) {
+	stream, err := h.host.Network().NewStream(network.WithNoDial(ctx, "only the dialer dials"), id)
+	if err != nil {
+		return nil, err
+	}
+	return selectProtocol(stream, protocolID)
+}
+
+func selectProtocol(stream network.Stream, protocolID protocol.ID) (network.Stream, error) {
+	return negotiatingStream{stream, multistream.NewMSSelect(stream, protocolID)}, stream.SetProtocol(protocolID)
 }
 
 // writePaced writes data in pieces, and gives up on a reader that takes none for slowReaderTimeout.
