@@ -100,7 +100,7 @@ func (c *ChainService) addCertificate(certificate *types.Certificate) {
 	c.withLockAndPublish(func() {
 		if voters := n.snapshot.Load().FindVoters(&certificate.Data); voters != nil {
 			n.ExitOnError(c.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
-			n.segmentLinks.fallback.noteCertificate(&certificate.Data)
+			n.segmentLinks.fallback.noteCertificate(&certificate.Data, n.Network.GetDuration(1))
 			n.segments.noteCertificate(&certificate.Data)
 			c.noteMissedBlock(certificate.Data.BlockRoot, certificate.Data.GetBlockPosition())
 		}

@@ -152,7 +152,7 @@ func (p *proposalService) fetchParts(body *proposalBody, builder wire.RouteNode)
 	p.addConfirmation(waiting)
 	defer p.removeConfirmation(waiting)
 	n.Forwarder.RequestParts(builder, set)
-	timeout := n.getSlotDuration(confirmPartTimeout)
+	timeout, deadline := n.getSlotDuration(confirmPartTimeout), time.Now().Add(n.getSlotDuration(maxConfirmTimeout))
 	for timer := time.NewTimer(timeout); len(body.missing) > 0; {
 		select {
 		case <-timer.C:
@@ -163,7 +163,7 @@ func (p *proposalService) fetchParts(body *proposalBody, builder wire.RouteNode)
 				return err
 			}
 			if wasMissing {
-				timer.Reset(timeout)
+				timer.Reset(min(timeout, time.Until(deadline)))
 			}
 		}
 	}

@@ -79,6 +79,8 @@ type fixture struct {
 	*Node
 	builder   *testchain.Builder
 	clockSlot atomic.Int64
+	// clockOrigin, unless it is nil, is when clockSlot started. The clock then runs.
+	clockOrigin atomic.Pointer[time.Time]
 }
 
 func newFixture(t testing.TB, clockSlot int64, edits ...func(*types.Genesis)) *fixture {
@@ -97,12 +99,20 @@ func openFixture(t testing.TB, clockSlot int64, builder *testchain.Builder) *fix
 func (f *fixture) openNode(t testing.TB, settings *options.Options) (err error) {
 	f.Node, err = Open(t.Context(), Parameters{
 		Options: settings, Faults: new(faults.Injector), Logger: slog.New(slog.DiscardHandler), Exit: func(err error) { panic(err) },
-		Clock: func() int64 { return f.builder.Verifier.GetSlotStartMs(f.clockSlot.Load()) },
+		Clock: f.readClockMs,
 		OpenPorts: func(*Node, []wire.PeerEntry) (Ports, error) {
 			return Ports{idlePorts{}, idlePorts{}, idlePorts{}, idlePorts{}}, nil
 		},
 	})
 	return err
+}
+
+func (f *fixture) readClockMs() int64 {
+	startMs := f.builder.Verifier.GetSlotStartMs(f.clockSlot.Load())
+	if origin := f.clockOrigin.Load(); origin != nil {
+		return startMs + time.Since(*origin).Milliseconds()
+	}
+	return startMs
 }
 
 func (f *fixture) becomeReady() {

@@ -62,7 +62,7 @@ func (s *segmentLinkService) noteProbeAnswer(link *segmentLink, answer *wire.Pin
 	link.probeSequence, link.probeRoundTrip = probe.sequence, time.Since(probe.sentAt)
 	probe.answerCount++
 	if probe.answerCount == (probe.linkCount+1)/2 {
-		s.startProbeTimers(probe, probeTimeoutMargin+2*link.probeRoundTrip)
+		s.startProbeTimers(probe, min(probeTimeoutMargin+2*link.probeRoundTrip, s.node.getSlotDuration(maxProbeTimeout)))
 	}
 	if probe.isOverdue {
 		s.repairPush(probe, link.origin.Entry.Member)

@@ -101,8 +101,8 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	if n.Chain.lastImportedSlot+1 < draft.Slot && len(pending)+len(n.Host.ListAssembling()) > 0 {
 		return // The arriving block would include what is previewed now.
 	}
-	if n.Syncer.IsDelivering() || tree.GetHead().Header.GetSlot()+maxPreviewHeadAgeSlots < draft.Slot {
-		return // The head is about to change, or the two slots before this one had no block.
+	if n.Syncer.IsDelivering() || int64(tree.GetHead().Header.GetSlot()) < n.GetClockSlot()-1 {
+		return // The head is about to change, or the previous slot had no block (PART-PREVIEW-1).
 	}
 	isEarly := n.getTimeUntil(int64(draft.Slot)-1, streamingPreview) > 0 && time.Since(n.segments.headChangedAt) < n.getSlotDuration(idleHeadPreviewDelay)
 	if isEarly && n.segments.isStreaming() {

@@ -31,9 +31,12 @@ func (f *gossipFallback) noteImport(entry *chain.Entry) {
 	}
 }
 
-func (f *gossipFallback) noteCertificate(data *types.VoteData) {
+func (f *gossipFallback) noteCertificate(data *types.VoteData, slotDuration time.Duration) {
 	if data.BlockRoot == f.initialRoot {
 		f.initialRoot, f.certificateDelay = types.Root{}, time.Since(f.initialImportedAt)
+		if f.certificateDelay > slotDuration { // An outage or a pause says nothing about the next segment.
+			f.certificateDelay = 0
+		}
 	}
 }
 
@@ -125,7 +128,8 @@ func (s *segmentLinkService) sendPush(block *types.SignedBlock, foreignCount int
 }
 
 func (n *Node) isPushable(block *types.SignedBlock) bool {
-	return n.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && block.Body.Transfers.Len() <= gossip.MaxPushedTransfers
+	return n.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && block.Body.Transfers.Len() <= gossip.MaxPushedTransfers &&
+		ssz.Measure(block) < wire.PushFrameLimit // The limit includes the frame's kind.
 }
 
 // isAccepted reports whether the encoded block starts with the header of an accepted one.

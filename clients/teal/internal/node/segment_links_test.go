@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -174,6 +175,36 @@ func TestMissedSegmentIsFetchedWithoutAStatus(t *testing.T) {
 			if actual, expected := f.EvaluateSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
 				t.Fatalf("after the %s: head position=%d, expected %d", name, actual.Position, expected.Position)
 			}
+		}
+	})
+}
+
+func TestSegmentIsPushedOnlyIfItFitsTheFrame(t *testing.T) {
+	f := newStreamingFixture(t, gossip.MaxPushedTransfers)
+	block := &types.SignedBlock{Header: f.builder.Block.Header, Body: types.BlockBody{
+		Transfers: make(types.Transfers, gossip.MaxPushedTransfers*types.TransferSize), Results: make([]byte, gossip.MaxPushedTransfers),
+		Operations: make([]types.SignedOperation, 4),
+	}}
+	for index := range 3 {
+		block.Body.Operations[index].Operation.Payload = make([]byte, 128<<10)
+	}
+	spareBytes := wire.PushFrameLimit - 1 - ssz.Measure(block)
+	for payloadSize, expected := range map[int]bool{spareBytes: true, spareBytes + 1: false} {
+		block.Body.Operations[3].Operation.Payload = make([]byte, payloadSize)
+		_, _, err := wire.ReadFrame(bytes.NewReader(wire.EncodeFrame(wire.KindPushedSegment, block)), wire.GetDirectLimit)
+		if actual := f.isPushable(block); actual != expected || (err == nil) != expected {
+			t.Errorf("size=%d: is_pushable=%t and the receiver's error=%v, expected %t from both", ssz.Measure(block), actual, err, expected)
+		}
+	}
+}
+
+func TestOutageDoesNotLengthenTheWaitForAPushedSegmentsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		time.Sleep(f.Network.GetDuration(1) + time.Millisecond)
+		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
+		if actual := f.segmentLinks.getCertificateTimeout(); actual != f.getSegmentInterval() {
+			t.Errorf("timeout=%s, expected the segment interval", actual)
 		}
 	})
 }

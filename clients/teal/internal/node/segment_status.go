@@ -49,7 +49,8 @@ func (s *segmentStatusService) findImportingPosition(snapshot *Snapshot) types.P
 	if highest.IsAfter(head) {
 		return highest
 	}
-	if slot := uint64(max(n.GetClockSlot(), 0)); slot > head.GetSlot() && slices.Contains(s.previewedSlots, slot) {
+	slot := uint64(max(n.GetClockSlot(), 0))
+	if slot > head.GetSlot() && slices.Contains(s.previewedSlots, slot) && n.getTimeUntil(int64(slot), previewedBlockEnd) > 0 {
 		return snapshot.HeadSchedule.Upgrade.GetInitialPosition(slot)
 	}
 	return types.Position{}
@@ -96,6 +97,10 @@ func (s *segmentStatusService) sendStatus(sessions ...*signerSession) {
 		s.timer = nil
 	}
 	if s.timer == nil && status.ImportingPosition != (types.Position{}) {
-		s.timer = time.AfterFunc(n.getSegmentDuration(importingStatusInterval), s.sendToAll)
+		delay := n.getSegmentDuration(importingStatusInterval)
+		if remaining := n.getTimeUntil(n.GetClockSlot(), previewedBlockEnd); remaining > 0 && slices.Contains(s.previewedSlots, status.ImportingPosition.GetSlot()) {
+			delay = min(delay, remaining)
+		}
+		s.timer = time.AfterFunc(delay, s.sendToAll)
 	}
 }

@@ -427,3 +427,25 @@ func TestAnnouncedSegmentOfTheHeadsSlotIsFetchedWithinHalfAnInterval(t *testing.
 		}
 	})
 }
+
+func TestPreviewCountsAsAnImportOnlyInTheFirstThirdOfItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		signer := f.attachProposer(t)
+		takeMessages[wire.SegmentStatus](t, signer, wire.KindSegmentStatus)
+		f.clockSlot.Store(2)
+		start := time.Now()
+		f.clockOrigin.Store(&start)
+		f.segmentStatus.notePreview(2)
+		time.Sleep(f.Network.GetDuration(1)/3 - 2*time.Millisecond)
+		statuses := takeMessages[wire.SegmentStatus](t, signer, wire.KindSegmentStatus)
+		if actual := statuses[len(statuses)-1].ImportingPosition; actual.GetSlot() != 2 {
+			t.Errorf("importing_position=%v in the first third, expected slot 2", actual)
+		}
+		time.Sleep(2 * time.Millisecond)
+		actual := expectCount(t, "statuses at a third", takeMessages[wire.SegmentStatus](t, signer, wire.KindSegmentStatus), 1)[0]
+		if !actual.ImportingPosition.IsZero() {
+			t.Errorf("importing_position=%v after the first third, expected 0", actual.ImportingPosition)
+		}
+	})
+}

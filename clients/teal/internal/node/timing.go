@@ -12,6 +12,7 @@ const (
 	slotStart         slotTimer = 0
 	initialSegmentEnd slotTimer = slotUnits / 15      // No ping is sent before it, since that segment's work would lengthen the sample.
 	assemblyDeadline  slotTimer = slotUnits / 6       // FC-BUILD-4
+	previewedBlockEnd slotTimer = slotUnits / 3       // SEGMENT-STATUS-1
 	ownClocksTime     slotTimer = slotUnits / 3       // GRID-CLOCK-1
 	halfSlot          slotTimer = slotUnits / 2       // FORWARD-3, and maintenance
 	idleStatusTime    slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
@@ -32,6 +33,8 @@ const (
 	parentImportTimeout  slotTimer = slotUnits / 3   // How long validation waits for a block's parent.
 	idleHeadPreviewDelay slotTimer = slotUnits / 3   // SEGMENT-PREVIEW-1
 	pingRepeatDelay      slotTimer = slotUnits / 4   // SEGMENT-PING-1
+	maxProbeTimeout      slotTimer = slotUnits       // SEGMENT-PROBE-1
+	maxConfirmTimeout    slotTimer = slotUnits * 2   // For all parts of a proposal.
 	maxSegmentTimeout    slotTimer = slotUnits * 2   // SEGMENT-BUILD-1
 )
 
