@@ -38,10 +38,11 @@ func (f *chainFetch) addToBatch(block *types.SignedBlock) (isDue bool) {
 func (f *chainFetch) importBatch() error {
 	blocks := f.batch.blocks
 	defer func() { f.batch = blockBatch{startedAt: f.clock.Now()} }()
-	if len(blocks) > 0 {
-		f.cacheSignatures(blocks)
+	if len(blocks) == 0 {
+		return nil
 	}
-	isRedundant := len(blocks) > 0
+	f.cacheSignatures(blocks)
+	isRedundant := true
 	for _, block := range blocks {
 		f.isFrameRedundant = false
 		if err := f.importBlock(block); err != nil || f.isFinished {

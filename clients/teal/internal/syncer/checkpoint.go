@@ -61,6 +61,7 @@ func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.Signed
 		if isAdopted {
 			s.importCount.Add(1)
 			s.hasNewAnchor.Store(true)
+			s.abandonCount = 0
 		}
 		return err
 	})
@@ -192,6 +193,6 @@ func (s *Syncer) fetchPinnedHeader(ctx context.Context) {
 	pinned := headers.fetchNext(ctx)
 	if pinned != nil {
 		s.handlePinnedHeader(pinned)
-		s.handlePinnedHeader = nil
+		s.handlePinnedHeader, s.abandonCount = nil, 0
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
@@ -37,13 +38,16 @@ func (c *chunkServers) ExitOnError(err error) { testchain.Check(c.t, err) }
 
 func (c *chunkServers) ListStatuses() []wire.PeerStatus { return slices.Clone(c.statuses) }
 
-func (c *chunkServers) Request(_ context.Context, key types.EdKey, _ uint8, request any, receive func([]byte) error) error {
+func (c *chunkServers) Request(ctx context.Context, key types.EdKey, _ uint8, request any, receive func([]byte) error) error {
 	indices := request.(*wire.ChunksRequest).Indices
 	c.mutex.Lock()
 	c.requested[key] += len(indices)
 	c.mutex.Unlock()
-	if key == bootKey {
-		<-c.bootFailure
+	if key[0] == bootKey[0] {
+		select {
+		case <-c.bootFailure:
+		case <-ctx.Done():
+		}
 		return wire.ErrUnavailable
 	}
 	for _, index := range indices {
@@ -54,16 +58,21 @@ func (c *chunkServers) Request(_ context.Context, key types.EdKey, _ uint8, requ
 	return nil
 }
 
-func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
-	const chunkCount, bootShare = 12, chunksPerRequest * maxChunkRequestsPerPeer
+func newChunkedState(chunkCount uint64) ([]byte, [][]byte, *types.CheckpointAnchor) {
 	data := make([]byte, chunkCount*types.ChunkElements*types.AccountSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	chunks := slices.Collect(slices.Chunk(data, len(data)/chunkCount))
+	chunks := slices.Collect(slices.Chunk(data, len(data)/int(chunkCount)))
 	anchor := &types.CheckpointAnchor{Manifest: types.StateManifest{AccountCount: chunkCount * types.ChunkElements}}
 	for _, chunk := range chunks {
 		root := merkle.ComputeRoot(types.Accounts(chunk).ComputeRecordRoots(), merkle.GetDepth(types.ChunkElements))
 		anchor.Manifest.AccountChunkRoots = append(anchor.Manifest.AccountChunkRoots, root)
 	}
+	return data, chunks, anchor
+}
+
+func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
+	const chunkCount, bootShare = 12, chunksPerRequest * maxChunkRequestsPerPeer
+	data, chunks, anchor := newChunkedState(chunkCount)
 	chainStore, err := store.Open(t.TempDir())
 	testchain.Check(t, err)
 	defer chainStore.Close()
@@ -84,6 +93,28 @@ func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
 		close(servers.bootFailure)
 		if !bytes.Equal(<-result, data) {
 			t.Error("the downloaded data differs from the state after the boot node failed")
+		}
+	})
+}
+
+func TestSlowMemberDoesNotHoldItsChunks(t *testing.T) {
+	data, chunks, anchor := newChunkedState(40)
+	chainStore, err := store.Open(t.TempDir())
+	testchain.Check(t, err)
+	defer chainStore.Close()
+	synctest.Test(t, func(t *testing.T) {
+		servers := &chunkServers{t: t, chunks: chunks, requested: map[types.EdKey]int{}}
+		for index := range byte(8) {
+			servers.statuses = append(servers.statuses, wire.PeerStatus{Key: types.EdKey{bootKey[0], index}, IsLive: true})
+		}
+		servers.statuses = append(servers.statuses, wire.PeerStatus{Key: lateKey, Member: 1, IsLive: true})
+		syncer := New(servers, servers, SystemClock{}, chainStore, committee.NewVerifier(types.NewNetwork(types.Config{}, types.Root{})),
+			slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		start := time.Now()
+		if isComplete := bytes.Equal(syncer.fetchChunks(ctx, anchor), data); !isComplete || time.Since(start) != minSlowFetchTimeout {
+			t.Errorf("is_complete=%t after %s, expected the state after %s", isComplete, time.Since(start), minSlowFetchTimeout)
 		}
 	})
 }

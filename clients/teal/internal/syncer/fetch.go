@@ -37,6 +37,8 @@ type fetch struct {
 	done        chan struct{}
 	// isFrameRedundant is set for a block that the node already has, which does not end the wait (SYNC-FETCH-2).
 	isFrameRedundant bool
+	// previousSilence is that at the end of the last request. The next continues it if the last frame was redundant.
+	previousSilence time.Duration
 }
 
 // silence is how long a fetch has waited for a frame that is not redundant. It is immutable.
@@ -125,8 +127,14 @@ func (f *fetch) measureSilence() time.Duration {
 }
 
 func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receive func(payload []byte) error) error {
-	f.silence.Store(&silence{waitingSince: f.clock.Now()})
-	defer f.silence.Store(nil)
+	if !f.isFrameRedundant {
+		f.previousSilence = 0
+	}
+	f.silence.Store(&silence{elapsed: f.previousSilence, waitingSince: f.clock.Now()})
+	defer func() {
+		f.previousSilence = f.measureSilence()
+		f.silence.Store(nil)
+	}()
 	return f.peers.Request(ctx, f.status.Key, kind, request, func(payload []byte) error {
 		waited := f.measureSilence()
 		f.silence.Store(&silence{elapsed: waited})

@@ -81,3 +81,21 @@ func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBlocksInSeparateResponsesDoNotHideASlowPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		builder, peers := testchain.New(t, 4, 1, 8), &delayedPeers{blocks: make(chan *types.SignedBlock, 20), delay: minSlowFetchTimeout * 3 / 4}
+		node := &duplicateRejectingNode{passRecorder{tree: newGenesisChain(t, builder.Fork())}}
+		for range cap(peers.blocks) {
+			peers.blocks <- builder.Extend(1, state.Candidates{}, nil)
+		}
+		syncer, start := New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler)), time.Now()
+		defer syncer.fetches.Wait()
+		_ = syncer.runFetch(t.Context(), new(wire.PeerStatus), func(f *fetch) error {
+			return f.fetchChain(wire.RequestBlocksAfter, types.GetMaxPosition(), func() bool { return true })
+		})
+		if actual := time.Since(start); actual != minSlowFetchTimeout {
+			t.Errorf("the pass waited %s, expected %s", actual, minSlowFetchTimeout)
+		}
+	})
+}

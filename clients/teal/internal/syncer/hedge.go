@@ -12,6 +12,25 @@ import (
 // maxHedgedPeers ends a hedgedFetch although new peers keep connecting.
 const maxHedgedPeers = 64
 
+// maxStallDoublings bounds the growth of getStallTimeout.
+const maxStallDoublings = 10
+
+// getStallTimeout returns how long a checkpoint sync or a pin waits for slow requests that no other peer can replace.
+// A response can last for hours (REQ-LIMIT-3), while the peers that had nothing may have caught up. The timeout doubles
+// with each abandoned attempt, so that a correct peer on a slow link succeeds in the end.
+func (s *Syncer) getStallTimeout() time.Duration {
+	return wire.GetResponseTimeout(s.slotDuration) << min(s.abandonCount, maxStallDoublings)
+}
+
+// abandonStalled reports whether the slow requests to openOwners are given up, which is so if another member could be asked anew.
+func (s *Syncer) abandonStalled(openOwners []quotaOwner) bool {
+	hasAlternative := slices.ContainsFunc(s.listUsable(), func(status wire.PeerStatus) bool { return !slices.Contains(openOwners, getQuotaOwner(&status)) })
+	if hasAlternative {
+		s.abandonCount++
+	}
+	return hasAlternative
+}
+
 // hedgedFetch requests one value from one peer after another. A slow request stays open beside the next
 // member's, and its result still counts (SYNC-FETCH-3). It belongs to the goroutine of Run.
 type hedgedFetch[T any] struct {
@@ -35,18 +54,20 @@ type hedgedResult[T any] struct {
 func (h *hedgedFetch[T]) fetchNext(ctx context.Context) (value *T) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, openCount := make(chan hedgedResult[T]), 0
+	results := make(chan hedgedResult[T])
+	var openOwners []quotaOwner
 	var latestServer *wire.PeerStatus
 	var slowTimeout <-chan time.Time // Not nil while the request to latestServer is open and not slow.
+	var stallTimeout <-chan time.Time
 	for {
 		if slowTimeout == nil && ctx.Err() == nil {
 			latestServer = h.startRequest(ctx, results)
 			if latestServer != nil {
-				openCount++
-				slowTimeout = h.clock.After(h.getSlowTimeout())
+				openOwners = append(openOwners, getQuotaOwner(latestServer))
+				slowTimeout, stallTimeout = h.clock.After(h.getSlowTimeout()), h.clock.After(h.getStallTimeout())
 			}
 		}
-		if openCount == 0 {
+		if len(openOwners) == 0 {
 			return value
 		}
 		select {
@@ -55,8 +76,14 @@ func (h *hedgedFetch[T]) fetchNext(ctx context.Context) (value *T) {
 			slowTimeout = nil
 			h.slowOwners = append(h.slowOwners, getQuotaOwner(latestServer))
 			h.reputation.setSlow(latestServer, true)
+		case <-stallTimeout:
+			if h.abandonStalled(openOwners) {
+				cancel()
+			} else {
+				stallTimeout = h.clock.After(h.slotDuration)
+			}
 		case result := <-results:
-			openCount--
+			openOwners = slices.DeleteFunc(openOwners, func(owner quotaOwner) bool { return owner == getQuotaOwner(result.server) })
 			h.reputation.setSlow(result.server, false)
 			h.handleFailure(result.server, result.err)
 			if result.server == latestServer {

@@ -125,8 +125,9 @@ func (s *Syncer) fetchFromPeers(ctx context.Context, statuses []wire.PeerStatus)
 		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
 		if !hasTriedCheckpointSync && inspectChain(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, false) }) {
 			hasTriedCheckpointSync = true
+			abandonCount := s.abandonCount
 			s.syncFromCheckpoint(ctx, false)
-			if s.importCount.Load() > countBefore {
+			if s.importCount.Load() > countBefore || s.abandonCount > abandonCount {
 				return fetchErrors // The next pass starts at once, and has the peers that connected meanwhile.
 			}
 		}

@@ -101,13 +101,22 @@ func (r *reputation) selectUsable(statuses []wire.PeerStatus) []wire.PeerStatus 
 }
 
 func (r *reputation) setSlow(status *wire.PeerStatus, isSlow bool) {
+	if isSlow {
+		r.demoteMember(status)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.isSlow, getQuotaOwner(status))
 	if isSlow {
-		r.isSlow[getQuotaOwner(status)], r.slowUntil[getQuotaOwner(status)] = true,
-			cmp.Or(r.slowUntil[getQuotaOwner(status)], r.clock.Now().Add(exclusionSlots*r.slotDuration))
+		r.isSlow[getQuotaOwner(status)] = true
 	}
+}
+
+// demoteMember makes wasSlow true for exclusionSlots, unless it already is.
+func (r *reputation) demoteMember(status *wire.PeerStatus) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.slowUntil[getQuotaOwner(status)] = cmp.Or(r.slowUntil[getQuotaOwner(status)], r.clock.Now().Add(exclusionSlots*r.slotDuration))
 }
 
 func (r *reputation) wasSlow(status *wire.PeerStatus) bool {

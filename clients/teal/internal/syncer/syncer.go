@@ -110,9 +110,11 @@ type Syncer struct {
 	phaseStart time.Time
 
 	// The remaining fields belong to the goroutine of Run.
-	firstStatusAt      time.Time
-	attempts           map[types.EdKey]*attempt
-	backgroundFetch    *fetch // The latest that was slow from its start.
+	firstStatusAt   time.Time
+	attempts        map[types.EdKey]*attempt
+	backgroundFetch *fetch // The latest that was slow from its start.
+	// abandonCount is the number of stalled downloads since the last that succeeded.
+	abandonCount       int
 	anchorAskedAt      time.Time
 	handoffsAskedAt    time.Time
 	handlePinnedHeader func(*types.BlockHeader)
