@@ -145,7 +145,6 @@ func (c *call) getBlock() error {
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
 	return c.copySSZ(reader, reader.Size, block.isFinalized)
 }
 

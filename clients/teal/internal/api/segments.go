@@ -32,7 +32,6 @@ func (c *call) getSegments() error {
 		} else if err != nil {
 			return err
 		}
-		defer reader.Close()
 		offsets, blocks = binary.LittleEndian.AppendUint32(offsets, uint32(listSize)), append(blocks, reader)
 		listSize += reader.Size
 	}

@@ -101,8 +101,9 @@ func (s *Set[K]) removeLocked(key K) {
 	}
 }
 
-// fullDescriptorCount is twice the sum of the limits of the peer port, the direct port and the API.
-const fullDescriptorCount = 8192
+// fullDescriptorCount is twice the sum of the limits of the API, of the unauthenticated connections of the peer and
+// direct ports, and of DIRECT-2.
+const fullDescriptorCount = 12288
 
 // ScaleLimit lowers one of those limits so that together they take at most half of the process's file
 // descriptors, and the store always has enough (NET-TRANSPORT-1).

@@ -35,11 +35,11 @@ func TestOldestIdleConnectionIsClosedFirst(t *testing.T) {
 func TestLimitsLeaveHalfOfTheDescriptors(t *testing.T) {
 	var original syscall.Rlimit
 	testchain.Check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
-	testchain.Check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: original.Max}))
-	connectionCount := 2*ScaleLimit(1024) + ScaleLimit(2048)
+	testchain.Check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 384, Max: original.Max}))
+	connectionCount := 4*ScaleLimit(1024) + ScaleLimit(2048)
 	testchain.Check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
-	if connectionCount != 128 {
-		t.Errorf("connection_count=%d with 256 descriptors, expected 128", connectionCount)
+	if connectionCount != 192 {
+		t.Errorf("connection_count=%d with 384 descriptors, expected 192", connectionCount)
 	}
 }
 

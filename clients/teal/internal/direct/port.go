@@ -272,7 +272,8 @@ func (p *Port) registerConnection(added *Connection) {
 			}
 		}
 	}
-	if isOwn && total > maxOwnConnections || !isOwn && (total > maxForeignConnections || len(largest) > maxMemberConnections) {
+	if isOwn && total > connlimit.ScaleLimit(maxOwnConnections) ||
+		!isOwn && (total > connlimit.ScaleLimit(maxForeignConnections) || len(largest) > maxMemberConnections) {
 		idle := slices.MinFunc(largest, func(a, b *Connection) int { return cmp.Compare(a.lastActivity.Load(), b.lastActivity.Load()) })
 		delete(p.connections, idle)
 		idle.SendGoodbye(wire.NewGoodbye(wire.ReasonTooManyPeers, "too many direct connections (DIRECT-2)"))

@@ -81,7 +81,7 @@ func checkBlockCount(count uint64) error {
 }
 
 // openBlock ends the process for a damaged unfinalized block, which a restart discards (NODE-STORE-3).
-func (r responder) openBlock(root types.Root) (store.BlockReader, error) {
+func (r responder) openBlock(root types.Root) (*store.BlockReader, error) {
 	block, err := r.Store.OpenBlock(root)
 	// The header is zero, and so counts as finalized, if the damage is in the database.
 	if errors.Is(err, durable.ErrDamaged) && !r.snapshot.Load().IsFinalized(block.Header.Position) {
@@ -100,8 +100,7 @@ func (r responder) sendBlocks(root types.Root, getNext func(sent *types.BlockHea
 		} else if err != nil {
 			return err
 		}
-		err = r.send(block, block.Size)
-		if err := cmp.Or(err, block.Close()); err != nil {
+		if err := r.send(block, block.Size); err != nil {
 			return err
 		}
 		sentCount, size = sentCount+1, size+block.Size

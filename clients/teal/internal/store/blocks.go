@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/blockfile"
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -99,21 +100,54 @@ func (s *Store) GetEncodedBlock(root types.Root) (header *types.BlockHeader, dat
 	return header, data, err
 }
 
-// BlockReader reads the checked encoding of a stored block from its file.
+// BlockReader reads the checked encoding of a stored block. It opens the file for each read, so that a slow client
+// holds no descriptor. A read fails with chain.ErrNotFound once the block and its file are deleted.
 type BlockReader struct {
-	io.ReadCloser
 	Header types.BlockHeader
 	Size   int
+
+	store    *Store
+	root     types.Root
+	location blockfile.Location
+	offset   int
 }
 
-// OpenBlock is GetEncodedBlock for a caller that only passes the bytes on.
-func (s *Store) OpenBlock(root types.Root) (reader BlockReader, err error) {
-	err = s.accessBlock(root, func(entry *blockEntry) (err error) {
-		reader.Header, reader.Size = entry.Signed.Header, int(entry.Location.Extent.Size)
-		reader.ReadCloser, err = entry.Location.Extent.Open(s.files.GetPath(entry.Location))
-		return err
+// OpenBlock is GetEncodedBlock for a caller that only passes the bytes on. With an error, only Header may be set.
+func (s *Store) OpenBlock(root types.Root) (*BlockReader, error) {
+	reader := &BlockReader{store: s, root: root}
+	return reader, reader.locateBlock()
+}
+
+// locateBlock finds the block's file and verifies its checksum.
+func (r *BlockReader) locateBlock() error {
+	return r.store.accessBlock(r.root, func(entry *blockEntry) error {
+		r.Header, r.Size, r.location = entry.Signed.Header, int(entry.Location.Extent.Size), entry.Location
+		extent, err := entry.Location.Extent.Open(r.store.files.GetPath(entry.Location))
+		if err != nil {
+			return err
+		}
+		return extent.Close()
 	})
-	return reader, err
+}
+
+func (r *BlockReader) Read(buffer []byte) (int, error) {
+	if r.offset == r.Size {
+		return 0, io.EOF
+	}
+	file, err := os.Open(r.store.files.GetPath(r.location))
+	for errors.Is(err, fs.ErrNotExist) { // Compaction may have moved the block.
+		if err := r.locateBlock(); err != nil {
+			return 0, err
+		}
+		file, err = os.Open(r.store.files.GetPath(r.location))
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	count, err := file.ReadAt(buffer[:min(len(buffer), r.Size-r.offset)], int64(r.location.Extent.Offset)+int64(r.offset))
+	r.offset += count
+	return count, err
 }
 
 // GetBlock implements chain.Store.

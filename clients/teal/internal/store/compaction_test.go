@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -61,4 +64,34 @@ func TestBlockThatMovesTwiceDuringAReadIsNotDamage(t *testing.T) {
 			f.compactActiveVolume(builder)
 		}
 	}))
+}
+
+func TestOpenBlocksHoldNoDescriptorAndFollowACompaction(t *testing.T) {
+	builder := testchain.New(t, 8, 1, 8)
+	f := newFixture(t, builder)
+	block := f.extendChain(builder, 1, true)[0]
+	countDescriptors := func() int {
+		entries, err := os.ReadDir("/dev/fd")
+		testchain.Check(t, err)
+		return len(entries)
+	}
+	const readerCount = 100
+	initialCount, expected := countDescriptors(), ssz.Encode(block)
+	var readers []io.Reader
+	for range readerCount {
+		reader, err := f.store.OpenBlock(block.Header.ComputeRoot())
+		testchain.Check(t, err)
+		_, err = io.CopyN(io.Discard, reader, 100)
+		testchain.Check(t, err)
+		readers = append(readers, reader)
+	}
+	if addedCount := countDescriptors() - initialCount; addedCount >= readerCount/2 {
+		t.Errorf("%d readers added %d descriptors, expected none for each", readerCount, addedCount)
+	}
+	f.compactActiveVolume(builder)
+	for _, reader := range readers {
+		if rest, err := io.ReadAll(reader); err != nil || !bytes.Equal(rest, expected[100:]) {
+			t.Fatalf("read %d bytes with error=%v after a compaction, expected the block's last %d", len(rest), err, len(expected)-100)
+		}
+	}
 }
