@@ -14,3 +14,5 @@ A UETR whose decision is in an accepted gap in the history also gave 409, althou
 **Tests.** `TestContentThatSettlesNeverGetsAConflict` and `TestSettledInstantPaymentInAGapStaysPending`. `make test-gateway-faults` now retries both messages at both gateways, and accepts no conflict for one that settles.
 
 **A remaining exception.** A message whose claim had lost still got 409 before the UETR was decided. If that was then voided, the other gateway answered `RJCT`, and the checker accepted the pair. Neither permits a payment, but the gateways disagreed. Such a message now queues a void, and gets the UETR's decision. The checker accepts a conflict only if another message has settled (`TestContentThatHasLostItsClaimGetsTheDecisionOfTheUETR`).
+
+**Plain payments.** They had the same provisional 409, both beside a queued payment and after another account's void. They now wait for the decision too ([the comparison](outbox-decisions.md)). `TestEveryEntryPointGivesOneFinalAnswer` shows both cases.

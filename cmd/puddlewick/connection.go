@@ -183,6 +183,7 @@ func (c *connection) getOutboxPath() string {
 // newOutboxOptions uses the nodes of the member that owns account, and writes warnings to log.
 func (c *connection) newOutboxOptions(account uint64, log io.Writer) (options outbox.Options, err error) {
 	options = outbox.Options{Config: c.network.Config, AllowHistoryGap: c.allowHistoryGap, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	options.HasMappedAccounts = true // Only ISO 20022 messages have a digest.
 	files, err := sdk.OpenKeyFiles(c.keyPaths...)
 	if err != nil {
 		return options, err

@@ -394,7 +394,7 @@ components:
       required: [sender, recipient, amount]
       description: >-
         Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one,
-        and until it is final an earlier one gives 409. The 2^62 slots from 2^63 on are reserved, and give 400.
+        and until it is final an earlier one gives 503. The 2^62 slots from 2^63 on are reserved, and give 400.
       properties:
         sender: {$ref: "#/components/schemas/Integer"}
         recipient: {$ref: "#/components/schemas/Integer"}

@@ -87,6 +87,7 @@ func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, mem
 func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool, member uint64, limits testLimits) *fixture {
 	members := []uint64{member}
 	outboxOptions := outbox.Options{Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount}
+	outboxOptions.HasMappedAccounts = true
 	ApplyPolicy(limits.policy, &outboxOptions)
 	box, err := outbox.Open(cmp.Or(limits.outboxPath, filepath.Join(t.TempDir(), "outbox.db")), outboxOptions)
 	requireNoError(t, err)

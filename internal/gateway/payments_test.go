@@ -155,7 +155,7 @@ func TestSecondGatewayRefusesEarlierExpiry(t *testing.T) {
 			second.checkResponse("PUT"+unlimited, addExpiry("500"), 503, "no expiry")
 			second.checkResponse("PUT"+limited, addExpiry("499"), 503, "expiry_slot=500")
 		}
-		second.checkResponse("PUT"+limited, addExpiry("498"), 409, "expiry_slot=499")
+		second.checkResponse("PUT"+limited, addExpiry("498"), 503, "expiry_slot=499")
 		second.checkResponse("PUT"+limited, addExpiry("500"), 200)
 		second.checkResponse("PUT"+unlimited, order, 200)
 		second.checkResponse("GET"+unlimited+"?wait=acknowledged", "", 200, "pending")

@@ -82,9 +82,9 @@ func TestQueuedPaymentRefusesEarlierExpiry(t *testing.T) {
 		addExpiry := func(slot string) string { return strings.Replace(order, "}", `,"expiry_slot":"`+slot+`"}`, 1) }
 		unlimited, limited := "PUT /v1/payments/"+formatUETR(1), "PUT /v1/payments/"+formatUETR(2)
 		f.checkResponse(unlimited, order, 200)
-		f.checkResponse(unlimited, addExpiry("500"), 409, "no expiry")
+		f.checkResponse(unlimited, addExpiry("500"), 503, "no expiry")
 		f.checkResponse(limited, addExpiry("500"), 200)
-		f.checkResponse(limited, addExpiry("499"), 409, "expiry_slot=500")
+		f.checkResponse(limited, addExpiry("499"), 503, "expiry_slot=500")
 		for _, body := range []string{addExpiry("500"), addExpiry("501"), order} {
 			f.checkResponse(limited, body, 200)
 		}

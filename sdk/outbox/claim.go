@@ -107,16 +107,12 @@ func (f *finalizer) compareClaim(r *storage.Record, writer *storage.RecordWriter
 		return nil
 	}
 	writer.Flush() // The claim is usually the previous record.
-	claim, err := f.findClaim(decided)
-	if !isClaimOf(claim, r.ID) {
+	found, err := f.findEvidence(&Result{Payment: decided, TransferStatus: sdk.TransferStatus{ID: r.ID}})
+	if found.claim == nil {
 		return err
 	}
-	isConfirmed := claim.Digest == queued.Digest
-	if signer := f.sequencer.signers[r.Sender]; !isConfirmed && signer != nil && signer.tagKey != nil {
-		tag := signer.tagKey.computeTag(queued.Payment)
-		isConfirmed, queued.hasConflictingClaim = tag == claim.ExpirySlot, areTagsInConflict(tag, claim.ExpirySlot)
-	}
-	if isConfirmed {
+	signer := f.sequencer.signers[r.Sender]
+	if found.claim.Digest == queued.Digest || signer != nil && signer.tagKey != nil && signer.tagKey.computeTag(queued.Payment) == found.claim.ExpirySlot {
 		r.Digest = queued.Digest
 	}
 	return nil

@@ -55,11 +55,11 @@ type delivery struct {
 
 	isFinished bool
 	done       chan struct{}
-	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
+	statuses   []sdk.TransferStatus // Nil if every payment is finalized, and otherwise zero for those that are.
 	progress   Progress
 	err        error
-	// resolvedStatuses replace unverified ones, by index in batch.
-	resolvedStatuses map[uint64]sdk.TransferStatus
+	// resolvedResults replace unverified ones, by index in batch.
+	resolvedResults map[uint64]Result
 }
 
 // deliveryList is immutable, so that the entries of a large batch can share one.
@@ -106,7 +106,9 @@ func (d *delivery) finishDelivery(err error) {
 	if d.progress.Finalized < len(d.batch) {
 		d.statuses = make([]sdk.TransferStatus, len(d.entries))
 		for index, e := range d.entries {
-			d.statuses[index] = e.getCallerStatus(d.batch[index])
+			if e.stage != StageFinalized {
+				d.statuses[index] = e.getStatus()
+			}
 		}
 	}
 	d.tracker.callers.wakeCaller(d)
@@ -127,19 +129,20 @@ func (d *delivery) markAbandoned() {
 	d.isAbandoned = true
 }
 
-func (d *delivery) getStatus(index int) sdk.TransferStatus {
-	if status, exists := d.resolvedStatuses[uint64(index)]; exists {
-		return status
-	}
-	if d.statuses != nil {
-		return d.statuses[index]
-	}
-	return d.entries[index].getCallerStatus(d.batch[index])
+func (d *delivery) isUnfinalized(index int) bool {
+	return d.statuses != nil && d.statuses[index].Status != ""
 }
 
 func (d *delivery) yieldResults(yield func(int, Result) bool) {
 	for index, payment := range d.batch {
-		if !yield(index, Result{Payment: payment, TransferStatus: d.getStatus(index)}) {
+		result, isResolved := d.resolvedResults[uint64(index)]
+		switch {
+		case d.isUnfinalized(index):
+			result = Result{Payment: payment, TransferStatus: d.statuses[index]}
+		case !isResolved:
+			result, _ = d.tracker.compareEntry(payment, d.entries[index])
+		}
+		if !yield(index, result) {
 			return
 		}
 	}
@@ -243,8 +246,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
-			o.resolveUnverified(ctx, d)
-			return d.yieldResults, d.err
+			return d.yieldResults, cmp.Or(d.err, o.resolveVerdicts(ctx, d))
 		case <-ticks:
 			var progress Progress
 			if err := o.updateState(deferred, func() { progress = d.getProgress() }); err == nil { // Otherwise another case follows.

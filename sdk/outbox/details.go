@@ -71,42 +71,38 @@ func (p Payment) hasOtherDetails(other Payment) bool {
 	return p.hasDigest() && p.hasTag() && areTagsInConflict(p.ExpirySlot, other.ExpirySlot)
 }
 
-// isUnverifiedBy reports whether p has business details that known does not confirm.
-func (p Payment) isUnverifiedBy(known Payment) bool { return p.hasDigest() && p.Digest != known.Digest }
-
-// qualifyStatus leaves a rejection as it is: no money has moved, whatever the details were.
-func qualifyStatus(status sdk.TransferStatus, isUnverified bool) sdk.TransferStatus {
-	if isUnverified && status.Status == sdk.StatusSettled {
-		status.Status = StatusUnverified
-	}
-	return status
-}
-
 // deriveMatchUETR is the key of a match record: a copy of a tagged transfer's record with the first digest of BindDigests,
 // if no key could compare that. It is apart from the transfer's own record, because Enqueue must not take it for the sender's.
 func (p Payment) deriveMatchUETR() UETR {
 	return UETR(uuid.NewHash(sha256.New(), uuid.UUID(p.UETR), []byte("puddlewick/1/match"), 8))
 }
 
-// resolveUnverified runs on the caller's goroutine after d has finished. It compares the payments that another
-// outbox's transfers have finalized, for which the loop had no key. If that fails, they stay unverified.
-func (o *Outbox) resolveUnverified(ctx context.Context, d *delivery) {
+// resolveVerdicts runs on the caller's goroutine after d has finished. It compares the payments that another outbox's transfers have
+// finalized, for which the loop had no claim or no key. If that fails, they stay unverified. It returns an error for an unread decision.
+func (o *Outbox) resolveVerdicts(ctx context.Context, d *delivery) (err error) {
 	var indices []int
 	comparison := &admission{Outbox: o}
 	for index, payment := range d.batch {
-		if payment.hasDigest() && d.getStatus(index).Status == StatusUnverified {
+		if d.isUnfinalized(index) {
+			continue
+		}
+		switch _, v := o.compareEntry(payment, d.entries[index]); {
+		case v == verdictUnverified:
 			indices, comparison.batch = append(indices, index), append(comparison.batch, payment)
+		case v == verdictUnread && err == nil:
+			err = &PaymentError{index, payment.UETR, errUnreadDecision}
 		}
 	}
 	_, _ = comparison.collectResults(ctx) // A conflict is among the results too.
 	if comparison.isDetached {
-		return
+		return err
 	}
 	for offset, result := range comparison.results {
 		if result.Finalized {
-			d.resolvedStatuses = setElement(d.resolvedStatuses, uint64(indices[offset]), result.TransferStatus)
+			d.resolvedResults = setElement(d.resolvedResults, uint64(indices[offset]), result)
 		}
 	}
+	return err
 }
 
 // findTagKey returns nil if the bank lacks the sender's key, or if it has noted a need for it.

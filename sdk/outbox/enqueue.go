@@ -27,7 +27,7 @@ func (o *Outbox) CheckWithRetry(ctx context.Context, batch []Payment) ([]Result,
 
 // Enqueue checks the payments and stores them durably, all or none. Without Options.DeliverAll it sends nothing.
 // A payment that the outbox or the finalized chain has already gets its current result; the same UETR with
-// another sender, recipient, amount or digest gives ErrConflict. Both accounts must exist in the finalized
+// another sender, recipient, amount or digest gives ErrConflict; with Options.DeliverAll, only once the UETR is decided. Both accounts must exist in the finalized
 // state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
 // or for an account that it has not seen, and then retries until ctx ends. After an error without
 // ErrPossiblyQueued, this call has stored nothing.
@@ -94,10 +94,9 @@ type admission struct {
 	refusals  PaymentErrors
 	// knownCount counts the payments that are queued or finalized already, and not refused.
 	knownCount int
-	// digests has the indices of finalized payments whose records take their digest.
-	digests []int
-	// matchIndices has those among them whose digest is stored in a match record instead.
-	matchIndices map[uint64]bool
+	digests    []storedDigest
+	// undecided has the conflicts with queued payments, whose decisions the call waits for.
+	undecided PaymentErrors
 	// claimedIndices has the new payments whose claims are finalized already.
 	claimedIndices map[uint64]bool
 	// synced, unless nil, is closed when the payments are durable.
@@ -126,8 +125,12 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	}
 	a.requestTime = time.Now()
 	err := a.executeDetachable(ctx, a.decideBatch, a.detachBatch)
-	for err == nil && a.hasNeeds() {
-		err = a.fetchNeeds(ctx)
+	for err == nil && (a.hasNeeds() || len(a.undecided) > 0 && len(a.refusals) == 0) {
+		if a.hasNeeds() {
+			err = a.fetchNeeds(ctx)
+		} else {
+			err = a.waitForDecisions(ctx)
+		}
 		if err == nil {
 			err = a.executeDetachable(ctx, a.decideBatch, a.detachBatch)
 		}
@@ -161,7 +164,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 func (a *admission) decideBatch() error {
 	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
 	a.isNew, a.hasQueued, a.knownCount = make([]bool, len(a.batch)), false, 0
-	a.tagKeys.requestedKeys, a.matchIndices, a.historyError = nil, nil, nil
+	a.tagKeys.requestedKeys, a.undecided, a.historyError = nil, nil, nil
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
 	for index := range a.batch {
 		payment := a.batch[index] // See detachBatch.
@@ -181,11 +184,11 @@ func (a *admission) decideBatch() error {
 			a.checkExpiry(index, queued.Payment)
 		}
 		if a.results != nil {
-			a.setResult(index, a.results[firstIndex].TransferStatus, false)
+			a.results[index] = Result{Payment: payment, TransferStatus: a.results[firstIndex].TransferStatus}
 		}
 	}
 	a.limitError = a.checkQueueLimit()
-	if a.hasNeeds() || len(a.refusals) > 0 || a.isBlockedByGap() || a.limitError != nil || !a.isStored {
+	if a.hasNeeds() || len(a.refusals)+len(a.undecided) > 0 || a.isBlockedByGap() || a.limitError != nil || !a.isStored {
 		return nil
 	}
 	return a.storeBatch()
@@ -211,15 +214,26 @@ func (a *admission) checkQueueLimit() error {
 
 // requireHistory has the member's history read, unless this process has caught up with it.
 func (a *admission) requireHistory(member uint64) {
-	if !a.gate.caughtUp[member] && !a.checkedMembers[member] {
+	if !a.gate.caughtUp[member] {
+		a.requestHistory(member)
+	}
+}
+
+// requestHistory has the member's history read, once in each call.
+func (a *admission) requestHistory(member uint64) {
+	if !a.checkedMembers[member] {
 		a.staleMembers = setElement(a.staleMembers, member, true)
 	}
 }
 
-func (a *admission) setResult(index int, status sdk.TransferStatus, isNew bool) {
-	a.isNew[index], a.hasQueued = isNew, a.hasQueued || !status.Finalized
+func (a *admission) markNew(index int) {
+	a.setResult(index, Result{Payment: a.batch[index], TransferStatus: sdk.TransferStatus{Status: sdk.StatusPending}, IsNew: true})
+}
+
+func (a *admission) setResult(index int, result Result) {
+	a.isNew[index], a.hasQueued = result.IsNew, a.hasQueued || !result.Finalized
 	if a.results != nil {
-		a.results[index] = Result{Payment: a.batch[index], TransferStatus: status, IsNew: isNew}
+		a.results[index] = result
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/sdk"
 )
 
 func describeConflict(payment, first Payment) error {
@@ -15,13 +14,26 @@ func describeConflict(payment, first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
-// checkExpiry refuses a payment that would expire before queued.
-func (a *admission) checkExpiry(index int, queued Payment) {
-	payment := a.batch[index]
-	if err := compareExpiry(payment, queued); err != nil {
-		a.requireHistory(a.getMember(queued.Sender)) // It may be final by now.
-		a.refusals.addError(index, payment, fmt.Errorf("%w, %w", ErrConflict, err))
+// checkExpiry refuses a payment that would expire before first, which has no final result.
+func (a *admission) checkExpiry(index int, first Payment) {
+	if err := compareExpiry(a.batch[index], first); err != nil {
+		a.addConflict(index, fmt.Errorf("%w, %w", ErrConflict, err))
 	}
+}
+
+// addConflict refuses a payment. A queued one with its UETR is no proof: another outbox may finalize this payment
+// instead. A service waits for that decision, because its callers take a conflict for a result.
+func (a *admission) addConflict(index int, cause error) {
+	payment := a.batch[index]
+	if queued := a.payments.entries[payment.UETR]; queued != nil {
+		a.requireHistory(a.getMember(queued.Sender)) // It may be final by now.
+		if a.options.DeliverAll {
+			a.undecided = append(a.undecided, &PaymentError{index, payment.UETR, cause})
+			return
+		}
+		cause = fmt.Errorf("%w; %w", cause, ErrUndecided)
+	}
+	a.refusals.addError(index, payment, cause)
 }
 
 // checkForeignExpiry is compareExpiry for another outbox's transfer, if e is attached to one that has no final result.
@@ -55,27 +67,29 @@ func (a *admission) decidePayment(index int) error {
 		a.refusals.addError(index, payment, ErrMissingUETR)
 		return nil
 	}
-	known, err := a.payments.findKnown(payment.UETR)
+	records, err := a.payments.findUETRRecords(payment.UETR)
 	if err != nil {
 		return err
 	}
-	if a.instant != nil {
-		return a.decideInstantOrder(known)
+	known := records.listResults()
+	knownIndex := a.findSenderIndex(known, payment.Sender)
+	if a.isKnownOnly { // The sender may have settled the UETR again, with other terms.
+		knownIndex = max(slices.IndexFunc(known, func(other Result) bool { return other.Sender == payment.Sender }),
+			slices.IndexFunc(known, func(other Result) bool { return other.hasSameTerms(payment) }))
 	}
 	var refusal error
-	knownIndex := slices.IndexFunc(known, func(other Result) bool {
-		return other.Sender == payment.Sender || a.isVoidFor(other.Payment, payment.Sender)
-	})
-	if a.isKnownOnly { // The sender may have settled the UETR again, with other terms.
-		knownIndex = max(knownIndex, slices.IndexFunc(known, func(other Result) bool { return other.hasSameTerms(payment) }))
-	}
 	switch {
+	case knownIndex < 0 && a.isPreempted(records, payment.Sender):
+		a.historyError = &PaymentError{index, payment.UETR, errUnreadDecision}
+		a.requestHistory(a.getMember(payment.Sender)) // A node may have the gap by now.
+	case a.instant != nil:
+		return a.decideInstantOrder(known, knownIndex)
 	case knownIndex >= 0:
 		return a.decideKnownPayment(index, known[knownIndex])
 	case a.isKnownOnly:
 		refusal = ErrUnknownUETR
 	default:
-		a.setResult(index, sdk.TransferStatus{Status: sdk.StatusPending}, true)
+		a.markNew(index)
 		refusal = a.checkNewPayment(payment, known)
 		if refusal == nil && a.options.CheckNew != nil {
 			refusal = a.options.CheckNew(payment)
@@ -90,59 +104,72 @@ func (a *admission) decidePayment(index int) error {
 	return nil
 }
 
-// decideKnownPayment compares a payment with known, which has its UETR and sender.
-func (a *admission) decideKnownPayment(index int, known Result) error {
-	payment := a.batch[index]
-	isFirstDigest := payment.hasDigest() && !known.hasDigest() && known.Finalized && known.Reason != ReasonConflict
-	isConfirmed := a.isKnownOnly
-	// A payment within the member is incoming too, and its stored digest also answers Enqueue.
-	isOwn := slices.Contains(a.options.Members, a.getMember(payment.Sender))
-	isCompared := isFirstDigest && payment.hasSameTerms(known.Payment) && (!a.isKnownOnly || isOwn)
-	if a.isKnownOnly && isOwn {
-		match, err := a.findDecision(payment.deriveMatchUETR(), payment.hasSameTerms)
-		if err != nil {
-			return err
-		}
-		if match != nil {
-			known.Digest, isFirstDigest, isCompared = match.Digest, false, false
-		}
+// decideKnownPayment compares a payment with known, which has its UETR and member.
+func (a *admission) decideKnownPayment(index int, known Result) (err error) {
+	payment, found := a.batch[index], evidence{decided: &known.Payment}
+	needsDetails := payment.hasDigest() && !known.hasDigest() && known.Finalized
+	if needsDetails {
+		found, err = a.findDetails(&known)
 	}
-	if isCompared {
-		claim, err := a.findClaim(known.Payment)
-		if err != nil {
-			return err
-		}
-		if isClaimOf(claim, known.ID) {
-			known.ExpirySlot = claim.ExpirySlot
-		}
+	if err != nil {
+		return err
 	}
-	isConflict := payment.conflictsWith(known.Payment)
-	if isCompared && known.hasTag() {
-		isConfirmed, isConflict = a.compareTag(payment, known)
+	v := a.compareDecision(request{Payment: payment}, found)
+	if v == verdictUnverified && needsDetails && !known.hasDigest() {
+		v = a.compareWithKeys(payment, &known, found)
 	}
-	if isConflict && !known.Finalized {
-		a.requireHistory(a.getMember(payment.Sender)) // Another outbox may have finalized this payment instead of the queued one.
-	}
-	if isConflict {
+	result := a.buildResult(payment, known, v)
+	switch {
+	case v == verdictDifferent && known.Finalized:
 		a.refusals.addError(index, payment, describeConflict(payment, known.Payment))
-		a.setResult(index, conflictStatus, false)
-		return nil
-	}
-	if !known.Finalized {
+	case v == verdictDifferent:
+		a.addConflict(index, describeConflict(payment, known.Payment))
+	case !known.Finalized && compareExpiry(payment, known.Payment) != nil:
 		a.checkExpiry(index, known.Payment)
-	}
-	if known.Finalized || compareExpiry(payment, known.Payment) == nil {
+	default:
 		a.knownCount++
 	}
-	if isFirstDigest && (isConfirmed || a.isKnownOnly) {
-		known.Digest = payment.Digest
-		a.digests = append(a.digests, index)
-		if !isConfirmed {
-			a.matchIndices = setElement(a.matchIndices, uint64(index), true)
+	a.setResult(index, result)
+	return nil
+}
+
+// isOwnPayment reports whether BindDigests has a payment within the member, whose stored digest also answers Enqueue.
+func (a *admission) isOwnPayment(known *Result) bool {
+	return slices.Contains(a.options.Members, a.getMember(known.Sender))
+}
+
+// findDetails is findEvidence, and gives known the digest of its match record in a call of BindDigests.
+func (a *admission) findDetails(known *Result) (evidence, error) {
+	if a.isKnownOnly && a.isOwnPayment(known) {
+		match, err := a.findDecision(known.deriveMatchUETR(), known.hasSameTerms)
+		if err != nil {
+			return evidence{}, err
+		}
+		if match != nil {
+			known.Digest = match.Digest
 		}
 	}
-	a.setResult(index, qualifyStatus(known.TransferStatus, payment.isUnverifiedBy(known.Payment)), false)
-	return nil
+	return a.findEvidence(known)
+}
+
+// compareWithKeys adds to found what the sender's keys show, and has a confirmed digest stored. BindDigests stores any that they do not contradict.
+func (a *admission) compareWithKeys(payment Payment, known *Result, found evidence) verdict {
+	adopted, tagged := a.adoptAccounts(payment, known.Payment), *known
+	if found.claim != nil {
+		tagged.ExpirySlot = found.claim.ExpirySlot
+	}
+	isConfirmed, isConflict := a.isKnownOnly, false
+	if tagged.hasTag() && (!a.isKnownOnly || a.isOwnPayment(known)) {
+		isConfirmed, isConflict = a.compareTag(adopted, tagged)
+	}
+	if isConflict {
+		return verdictDifferent
+	}
+	if isConfirmed || a.isKnownOnly {
+		known.Digest = payment.Digest
+		a.digests = append(a.digests, storedDigest{adopted, !isConfirmed})
+	}
+	return a.compareDecision(request{Payment: payment}, found)
 }
 
 // checkNewPayment returns the cause of a refusal, and notes what it needs to know first. others have its UETR.
@@ -188,8 +215,8 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	if q := a.payments.queues[payment.Sender]; q != nil && q.historyError != nil {
 		a.historyError, isCurrent = q.historyError, false // A node may have the gap by now.
 	}
-	if isOwn && !isCurrent && !a.checkedMembers[member] {
-		a.staleMembers = setElement(a.staleMembers, member, true)
+	if isOwn && !isCurrent {
+		a.requestHistory(member)
 	}
 	if payment.hasDigest() {
 		a.findTagKey(payment.Sender)

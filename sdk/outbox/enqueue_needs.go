@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -58,6 +59,21 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		return fmt.Errorf("%w; earlier error: %w", err, keyError) // ctx may have ended the last attempt before it reached the key.
 	}
 	return cmp.Or(outage.failure, err)
+}
+
+// waitForDecisions returns when no UETR of a.undecided is queued.
+func (a *admission) waitForDecisions(ctx context.Context) error {
+	remaining := a.undecided
+	_, err := waitForBlocks(ctx, a.Outbox, &a.outgoing.progress, time.Now().Add(math.MaxInt64), func() (_ struct{}, isFinal bool, _ error) {
+		for len(remaining) > 0 && a.payments.entries[remaining[0].UETR] == nil {
+			remaining = remaining[1:]
+		}
+		return struct{}{}, len(remaining) == 0, nil
+	})
+	if err != nil { // It must not wrap ErrConflict.
+		return fmt.Errorf("%w: %s; %w: %w", sdk.ErrInconclusive, a.undecided[0].Error(), ErrUndecided, err)
+	}
+	return nil
 }
 
 // keyAccessError is a failure of a key's file or device. It does not show that the bank lacks the key.

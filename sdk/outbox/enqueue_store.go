@@ -9,6 +9,12 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
+// storedDigest is a finalized payment whose record takes its digest. With isMatch, a match record does instead.
+type storedDigest struct {
+	Payment
+	isMatch bool
+}
+
 func (a *admission) storeBatch() error {
 	a.storeSenders()
 	if a.instant != nil {
@@ -19,14 +25,13 @@ func (a *admission) storeBatch() error {
 		a.store.PutPayments(newCount, a.yieldNewPayments)
 	}
 	writer := a.store.NewRecordWriter(len(a.digests))
-	for _, index := range a.digests {
-		payment := a.batch[index]
+	for _, payment := range a.digests {
 		r, err := a.findDecision(payment.UETR, payment.hasSameTerms)
 		if err != nil {
 			return err
 		}
 		r.Digest, r.AdvancesNonce = payment.Digest, false
-		if a.matchIndices[uint64(index)] {
+		if payment.isMatch {
 			r.UETR = payment.deriveMatchUETR()
 		}
 		writer.PutRecord(*r)
@@ -45,7 +50,7 @@ func (a *admission) storeBatch() error {
 
 func (a *admission) releaseBatch() {
 	for _, payment := range a.batch {
-		if e := a.payments.findQueued(payment.UETR, payment.Sender); e != nil {
+		if e := a.payments.entries[payment.UETR]; e != nil {
 			a.scheduler.releasePayment(e)
 		}
 	}

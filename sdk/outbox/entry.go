@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"fmt"
+
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
@@ -9,51 +11,39 @@ import (
 type entry struct {
 	Payment
 	sequence uint64
-	// transfer is nil if it has none yet.
+	// transfer is nil if it has none yet. At StageFinalized it is the member's decision, or nil if that is unread.
 	transfer   *pendingTransfer
 	deliveries *deliveryList
 	// stamp is that of its own transfers. It is zero before its first signature in protocol version 3, and for a claim.
-	stamp  storage.Stamp
-	stage  Stage
-	result uint8 // At StageFinalized.
-	// isConflict is set if another payment has its UETR.
-	isConflict   bool
-	hasPaidTerms bool // At StageFinalized, transfer has its accounts and amount.
-	isUnverified bool // At StageFinalized, the details of transfer are unknown.
-	isWaiting    bool // It is in a waitingList.
-	isInstant    bool // It was queued behind an instant claim.
-	isCancelled  bool // A cancellation replaces it.
-	// hasConflictingClaim is set if the finalized claim for its terms has other details.
-	hasConflictingClaim bool
+	stamp       storage.Stamp
+	stage       Stage
+	result      uint8 // At StageFinalized.
+	isWaiting   bool  // It is in a waitingList.
+	isInstant   bool  // It was queued behind an instant claim.
+	isCancelled bool  // A cancellation replaces it.
+	// isConflict is set while transfer is unfinalized, and is that of another payment with its UETR.
+	isConflict bool
 }
 
+// getStatus returns that of transfer. Only compareEntry tells whether a final one is a caller's result.
 func (e *entry) getStatus() sdk.TransferStatus {
 	switch {
-	case e.stage == StageFinalized && e.isConflict:
-		return conflictStatus
-	case e.stage == StageFinalized:
-		return qualifyStatus(e.getChainStatus(), e.isUnverified)
-	case e.stage == StageIncluded:
-		return newIncludedStatus(e.transfer.id, *e.transfer.block, uint64(e.transfer.indexInBlock))
 	case e.transfer == nil || e.isConflict:
 		return sdk.TransferStatus{Status: sdk.StatusPending}
+	case e.stage == StageFinalized:
+		return newFinalStatus(e.transfer.id, *e.transfer.block, uint64(e.transfer.indexInBlock), e.result)
+	case e.stage == StageIncluded:
+		return newIncludedStatus(e.transfer.id, *e.transfer.block, uint64(e.transfer.indexInBlock))
 	}
 	return sdk.TransferStatus{ID: e.transfer.id, Status: sdk.StatusPending}
 }
 
-func (e *entry) getChainStatus() sdk.TransferStatus {
-	return newFinalStatus(e.transfer.id, *e.transfer.block, uint64(e.transfer.indexInBlock), e.result)
-}
-
-// getCallerStatus is getStatus for a caller that waits with payment. The entry's business details may be another caller's.
-func (e *entry) getCallerStatus(payment Payment) sdk.TransferStatus {
-	if e.stage == StageFinalized && !e.isVoid() && !payment.hasSameTerms(e.Payment) { // The caller has waited for a void, which has lost.
-		return conflictStatus
+// getDecidedPayment returns the terms of transfer at StageFinalized.
+func (e *entry) getDecidedPayment() Payment {
+	if e.transfer.isForeign() {
+		return *e.transfer.foreign
 	}
-	if e.hasPaidTerms && !payment.hasDigest() {
-		return e.getChainStatus()
-	}
-	return qualifyStatus(e.getStatus(), payment.isUnverifiedBy(e.Payment))
+	return e.Payment
 }
 
 // updateStage follows a change of transfer. e may be nil, as for a foreign transfer.
@@ -71,32 +61,19 @@ func (e *entry) updateStage() {
 	}
 }
 
-// setResult follows the decision r of its own account.
-func (e *entry) setResult(r *storage.Record) {
-	if e.stage == StageFinalized {
-		return // publishResults has set it, and a caller may be reading it.
+// setDecision takes the member's decision, or nil if that is unread. e must have left the queue.
+func (e *entry) setDecision(r *storage.Record) {
+	if r != nil {
+		if e.transfer == nil {
+			e.transfer = &pendingTransfer{id: r.ID}
+		}
+		if decided := Payment(r.Payment); decided != e.Payment {
+			e.transfer = &pendingTransfer{id: r.ID, foreign: new(decided)}
+		}
+		e.transfer.block, e.transfer.indexInBlock, e.result = r.Block, uint32(r.Index), r.Result
 	}
-	if e.transfer == nil || e.transfer.id != r.ID {
-		e.transfer = &pendingTransfer{id: r.ID}
-	}
-	e.transfer.block, e.transfer.indexInBlock = r.Block, uint32(r.Index)
-	decided := Payment(r.Payment)
-	if e.isVoid() {
-		e.Payment = decided
-	}
-	e.result = r.Result
-	e.isConflict = e.hasConflictingClaim || e.conflictsWith(decided)
-	e.isUnverified = e.isUnverifiedBy(decided)
-	e.hasPaidTerms = e.hasSameTerms(decided)
+	e.isConflict = false
 	e.setStage(StageFinalized)
-}
-
-// setConflict follows a decision of another account.
-func (e *entry) setConflict() {
-	if e.stage != StageFinalized {
-		e.isConflict = true
-		e.setStage(StageFinalized)
-	}
 }
 
 // countTransfers includes the claim.
@@ -109,6 +86,9 @@ func (e *entry) countTransfers() int {
 
 func (e *entry) setStage(stage Stage) {
 	previous := e.stage
+	if previous == StageFinalized { // Callers read such an entry outside the loop, and have acted on it.
+		panic(fmt.Sprintf("uetr=%s gets stage=%d, expected no change after its final result", e.UETR, stage))
+	}
 	e.stage = stage
 	for list := e.deliveries; list != nil; list = list.next {
 		d := list.delivery

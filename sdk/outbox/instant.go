@@ -34,13 +34,20 @@ type InstantPayment struct {
 	Terms Payment
 	// ContentHash covers Terms and the business details.
 	ContentHash [sha256.Size]byte
+	digest      Digest
+}
+
+func (p InstantPayment) getRequest() request {
+	p.Terms.Digest = p.digest
+	return request{Payment: p.Terms, isInstant: true}
 }
 
 // NewInstantPayment binds the business details in payment.Digest to its other fields.
 func NewInstantPayment(payment Payment) InstantPayment {
 	content := slices.Concat(payment.appendTerms([]byte(contentDomain)), payment.UETR[:], payment.Digest[:])
-	payment.Digest = Digest{}
-	return InstantPayment{Terms: payment, ContentHash: sha256.Sum256(content)}
+	terms := payment
+	terms.Digest = Digest{}
+	return InstantPayment{Terms: terms, ContentHash: sha256.Sum256(content), digest: payment.Digest}
 }
 
 func (p InstantPayment) buildClaim(code uint32) Payment {
@@ -53,10 +60,6 @@ func (p InstantPayment) buildClaim(code uint32) Payment {
 
 // hasSameFingerprint compares the expiry_slot of two claims.
 func hasSameFingerprint(claim, other uint64) bool { return claim>>codeBits == other>>codeBits }
-
-func (p Payment) hasSameInstantTerms(other Payment) bool {
-	return p.hasSameTerms(other) && p.ExpirySlot == other.ExpirySlot
-}
 
 // findInstantClaim returns the first decided claim for terms, or nil.
 func (e *environment) findInstantClaim(terms Payment) (first *storage.Record, _ error) {
@@ -102,17 +105,16 @@ func (o *Outbox) enqueueInstantOrder(ctx context.Context, payment Payment, order
 	return (&admission{Outbox: o, batch: []Payment{payment}, isStored: true, instant: &order}).admitPayments(ctx)
 }
 
-// decideInstantOrder is decidePayment for an instantOrder. known has its UETR.
-func (a *admission) decideInstantOrder(known []Result) error {
+// decideInstantOrder is decidePayment for an instantOrder. known has its UETR, and ownIndex is that of its member's, or -1.
+func (a *admission) decideInstantOrder(known []Result, ownIndex int) error {
 	payment, order := a.batch[0], a.instant
 	order.replaced = nil
-	own := a.selectMemberResult(known, payment.Sender)
-	if own != nil && (own.Finalized || !order.isCancellation) {
+	if ownIndex >= 0 && (known[ownIndex].Finalized || !order.isCancellation) {
 		return nil
 	}
 	var refusal error
-	if own == nil {
-		a.setResult(0, sdk.TransferStatus{Status: sdk.StatusPending}, true)
+	if ownIndex < 0 {
+		a.markNew(0)
 		refusal = a.checkNewPayment(payment, known)
 	} else if queued := a.payments.entries[payment.UETR]; queued.canBeReplaced() {
 		order.replaced = queued
@@ -151,16 +153,4 @@ func (a *admission) storeInstantOrder() {
 		a.scheduler.releasePayment(e)
 		a.synced = a.requestSync()
 	}
-}
-
-// selectMemberResult returns, among the payments with one UETR, that of the member of sender, or nil. Before
-// protocol version 3 a member can have several. A settled one then comes first, so that no rejection hides it.
-func (e *environment) selectMemberResult(known []Result, sender uint64) (selected *Result) {
-	for index := range known {
-		result := &known[index]
-		if e.hasSameMember(result.Sender, sender) && e.hasSameMember(sender, result.Sender) && (selected == nil || result.Status == sdk.StatusSettled) {
-			selected = result
-		}
-	}
-	return selected
 }

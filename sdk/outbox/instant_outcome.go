@@ -25,7 +25,8 @@ const (
 	InstantRejected
 	// InstantConflict is that of a UETR that the chain has decided for other terms or details.
 	InstantConflict
-	// InstantUnverified is the beneficiary's state for a settled transfer whose claim has a code that none of its keys gives.
+	// InstantUnverified is that of a UETR that has settled without an instant claim that the outbox has read, and with nothing
+	// that differs. For the beneficiary it is also that of a claim with a code that none of its keys gives.
 	InstantUnverified
 )
 
@@ -59,6 +60,8 @@ func waitForBlocks[T any](ctx context.Context, o *Outbox, progress *broadcast, d
 			return value, nil
 		case <-ctx.Done():
 			return *new(T), context.Cause(ctx)
+		case <-o.ctx.Done():
+			return *new(T), context.Cause(o.ctx)
 		}
 	}
 }
@@ -79,24 +82,23 @@ func (o *Outbox) WaitForPayerOutcome(ctx context.Context, payment InstantPayment
 }
 
 func (o *Outbox) readPayerOutcome(payment InstantPayment) (InstantOutcome, error) {
-	known, err := o.payments.findKnown(payment.Terms.UETR)
-	own := o.selectMemberResult(known, payment.Terms.Sender)
+	own, isUnread, err := o.payments.findMemberResult(payment.Terms.UETR, payment.Terms.Sender)
 	switch {
-	case err != nil || own == nil:
-		return InstantOutcome{State: InstantUnknown}, err
-	case own.Reason == ReasonConflict: // The decision is in a gap, and may be this payment's.
-		return InstantOutcome{State: InstantPending}, nil
+	case err != nil || isUnread:
+		return InstantOutcome{State: InstantPending}, err
+	case own == nil:
+		return InstantOutcome{State: InstantUnknown}, nil
 	case !own.Finalized: // Whatever is queued here, another outbox's payment can win.
 		return InstantOutcome{InstantPending, *own}, nil
 	case own.Status != sdk.StatusSettled:
 		return InstantOutcome{InstantRejected, *own}, nil
 	}
-	claim, err := o.findInstantClaim(payment.Terms)
-	if own.hasSameInstantTerms(payment.Terms) && isClaimOf(claim, own.ID) && hasSameFingerprint(claim.ExpirySlot, payment.buildClaim(0).ExpirySlot) {
-		return InstantOutcome{InstantSettled, *own}, err
-	}
-	return InstantOutcome{InstantConflict, *own}, err
+	found, err := o.findEvidence(own)
+	return InstantOutcome{stateByVerdict[o.compareDecision(payment.getRequest(), found)], *own}, err
 }
+
+// stateByVerdict applies to a settled transfer.
+var stateByVerdict = [...]InstantState{verdictSame: InstantSettled, verdictDifferent: InstantConflict, verdictUnverified: InstantUnverified}
 
 // receipt is what the finalized chain has for the beneficiary of an instant payment.
 type receipt struct {
@@ -125,7 +127,7 @@ func (o *Outbox) WaitForBeneficiaryOutcome(ctx context.Context, payment InstantP
 		if err != nil || !found.hasClaim || isCodeCompared {
 			return found.outcome, err
 		}
-		isAccepted, err := o.hasAcceptanceCode(ctx, payment, found.code)
+		isAccepted, err := o.hasAcceptanceCode(ctx, NewInstantPayment(o.adoptAccounts(payment.getRequest().Payment, found.outcome.Payment)), found.code)
 		if err != nil {
 			return InstantOutcome{}, err
 		}
@@ -146,20 +148,20 @@ func (o *Outbox) readReceipt(payment InstantPayment) (found receipt, err error) 
 		switch {
 		case !result.Finalized || result.Amount == 0 || !o.hasSameMember(result.Sender, terms.Sender) || !o.hasSameMember(result.Recipient, terms.Recipient):
 		case result.Status != sdk.StatusSettled:
-			if found.outcome.State == InstantRejected && result.hasSameInstantTerms(terms) {
+			if found.outcome.State == InstantRejected && result.hasSameTerms(terms) && result.ExpirySlot == terms.ExpirySlot {
 				found.outcome.Result = result // It has the reason.
 			}
 		case !found.hasClaim && result.BlockSlot <= terms.ExpirySlot:
-			found.outcome = InstantOutcome{InstantConflict, result}
-			if !result.hasSameInstantTerms(terms) {
-				continue
-			}
-			claim, err := o.findInstantClaim(terms)
+			claims, err := o.findEvidence(&result)
 			if err != nil {
 				return found, err
 			}
-			if isClaimOf(claim, result.ID) && hasSameFingerprint(claim.ExpirySlot, payment.buildClaim(0).ExpirySlot) {
-				found.outcome.State, found.hasClaim, found.code = InstantUnverified, true, uint32(claim.ExpirySlot)
+			claims.isReceived = true // Until it is, the state is InstantPending.
+			switch v := o.compareDecision(payment.getRequest(), claims); {
+			case v == verdictSame:
+				found = receipt{InstantOutcome{InstantUnverified, result}, true, uint32(claims.instantClaim.ExpirySlot)}
+			case found.outcome.State != InstantUnverified:
+				found.outcome = InstantOutcome{stateByVerdict[v], result}
 			}
 		}
 	}
@@ -187,24 +189,20 @@ func (o *Outbox) IsClaimedByOther(ctx context.Context, settled Result, details D
 	if !settled.hasTimeLimit() {
 		return false, nil
 	}
-	terms := settled.Payment
-	terms.Digest = details
-	payment := NewInstantPayment(terms)
-	var claimValue uint64
-	err := o.executeCommand(ctx, func() error {
-		claim, err := o.findInstantClaim(payment.Terms)
-		if isClaimOf(claim, settled.ID) {
-			claimValue = claim.ExpirySlot
-		}
+	var found evidence
+	err := o.executeCommand(ctx, func() (err error) {
+		found, err = o.findEvidence(&settled)
 		return err
 	})
-	if err != nil || claimValue == 0 {
+	if err != nil || found.instantClaim == nil {
 		return false, err
 	}
-	if !hasSameFingerprint(claimValue, payment.buildClaim(0).ExpirySlot) {
+	payment := settled.Payment
+	payment.Digest = details
+	if o.compareDecision(request{Payment: payment, isInstant: true}, found) == verdictDifferent {
 		return true, nil
 	}
-	isAccepted, err := o.hasAcceptanceCode(ctx, payment, uint32(claimValue))
+	isAccepted, err := o.hasAcceptanceCode(ctx, NewInstantPayment(payment), uint32(found.instantClaim.ExpirySlot))
 	return !isAccepted, err
 }
 

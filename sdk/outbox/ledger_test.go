@@ -293,18 +293,28 @@ func TestExpiredTransferOfNothingEndsAQueuedPayment(t *testing.T) {
 	})
 }
 
-func TestDuplicateOfADecisionInAnAcceptedGapIsAConflict(t *testing.T) {
+func TestDuplicateOfADecisionInAnAcceptedGapHasNoResult(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 20})
+		defer f.runHealthySlots()()
 		path := f.newPath()
-		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
-		f.enqueuePayments(box, repeatedPayments)
-		f.requireConflictResult(box, repeatedPayments)
-		f.requireNoError(box.Close())
-		f.requireFinalStatus(f.openWith(path, outbox.Options{AllowHistoryGap: true}), repeatedPayments, sdk.StatusRejected)
+		for _, batch := range [][]outbox.Payment{repeatedPayments, repeatedPayments, outgoingPayments} {
+			box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
+			if results, err := f.trySend(box, batch, outbox.StageFinalized); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+				f.t.Fatalf("results=%+v and error=%v, expected ErrHistoryUnavailable", results, err)
+			}
+			f.requireLookup(box, batch, sdk.ErrHistoryUnavailable)
+			f.requireNoError(box.Close())
+		}
 		f.requireReasons(sdktest.MemberCount, "duplicate")
+		f.setEveryBehavior(sdktest.Behavior{})
+		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
+		f.requireConflict(box, repeatedPayments)
+		if results, err := f.trySend(box, outgoingPayments, outbox.StageFinalized); err != nil || results[0].Status != sdk.StatusSettled {
+			f.t.Fatalf("results=%+v and error=%v, expected settled once the gap is read", results, err)
+		}
 	})
 }
 

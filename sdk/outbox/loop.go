@@ -98,19 +98,20 @@ func (l *loop) updateState(ctx context.Context, run func()) error {
 	})
 }
 
-// runCommands calls afterTransaction before the callers of each transaction return. It returns when the loop has stopped.
-func (l *loop) runCommands(afterTransaction func()) {
+// runCommands calls afterChange after each command and each replay of the file, and afterTransaction
+// before the callers of each transaction return. It returns when the loop has stopped.
+func (l *loop) runCommands(afterChange func() error, afterTransaction func()) {
 	for l.ctx.Err() == nil {
 		select {
 		case first := <-l.commands:
-			l.runTransaction(first, afterTransaction)
+			l.runTransaction(first, afterChange, afterTransaction)
 		case <-l.ctx.Done():
 		}
 	}
 }
 
 // runTransaction runs first and the commands that are waiting, with one lock and one write.
-func (l *loop) runTransaction(first *command, afterTransaction func()) {
+func (l *loop) runTransaction(first *command, afterChange func() error, afterTransaction func()) {
 	group := []*command{first}
 	err := l.lockFile()
 	if err != nil && errors.Is(err, context.Cause(l.ctx)) {
@@ -123,10 +124,13 @@ func (l *loop) runTransaction(first *command, afterTransaction func()) {
 		err = l.store.Begin()
 		l.fileStalls.endCall(readOperation)
 	}
+	if err == nil {
+		err = afterChange()
+	}
 	for index := 0; err == nil && index < len(group); index++ {
 		l.commandTime = time.Now()
 		if isStarted := group[index].isClaimed.CompareAndSwap(false, true); isStarted {
-			err = group[index].run()
+			err = errors.Join(group[index].run(), afterChange())
 			group[index].hasRun.Store(true)
 			l.store.FlushLargeBuffer()
 		}

@@ -52,6 +52,9 @@ type Options struct {
 	// the outbox has not read. It is off because another account then pays such a UETR again
 	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
 	AllowHistoryGap bool
+	// HasMappedAccounts is for a program whose digests cover the parties, and which takes their accounts from a mapping that can
+	// change. A payment with the amount and the Digest of a known one is then that payment, and its Result has the known accounts.
+	HasMappedAccounts bool
 	// MaxQueuedCount, unless 0, makes Enqueue and Check fail with a QueueFullError if the queue would have more payments.
 	MaxQueuedCount int
 	// CheckNew, unless nil, may refuse a payment that neither the outbox nor the chain has, with the cause of a
@@ -121,7 +124,7 @@ func (o *Outbox) startLoop(store *storage.Store) error {
 	store.SetFile(monitoredFile{store.GetFile(), &o.fileStalls})
 	o.store, o.writer.stamps = store, store.NewStampWriter()
 	o.goroutines.Go(func() {
-		o.runCommands(o.publishChanges)
+		o.runCommands(o.payments.resolveRemovedEntries, o.publishChanges)
 		// Deliveries do not select on o.ctx: a block's callers would all contend for its channel's lock.
 		o.deliveries.failDeliveries(context.Cause(o.ctx))
 		o.deliveries.callers.flushWakeUps()

@@ -42,11 +42,6 @@ func (p Payment) hasSameTerms(other Payment) bool {
 	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
 }
 
-// conflictsWith reports whether two payments with one UETR are different payments. A void is the result of any.
-func (p Payment) conflictsWith(other Payment) bool {
-	return !other.isVoid() && (!p.hasSameTerms(other) || p.hasOtherDetails(other))
-}
-
 func (p Payment) buildTransfer(stamp storage.Stamp, nonce uint64, previousHash [8]byte) types.Transfer {
 	return types.Transfer{
 		Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Nonce: nonce,
@@ -87,8 +82,6 @@ func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result
 	return status
 }
 
-var conflictStatus = sdk.TransferStatus{Status: sdk.StatusRejected, Reason: ReasonConflict, Finalized: true}
-
 // ReasonConflict is the reason of a queued payment whose UETR its member has
 // decided with another sender, recipient or amount. Its status is rejected.
 const ReasonConflict = "uetr_conflict"
@@ -106,7 +99,9 @@ type Result struct {
 
 // The causes of a PaymentError, besides sdk.ErrKeyNotFound.
 var (
-	ErrConflict       = errors.New("the UETR belongs to another payment")
+	ErrConflict = errors.New("the UETR belongs to another payment")
+	// ErrUndecided accompanies ErrConflict if the other payment is only queued. It is no result: another outbox may still make this one.
+	ErrUndecided      = errors.New("it has no final result yet")
 	ErrUnknownAccount = errors.New("unknown account")
 	ErrMissingUETR    = errors.New("the UETR is nil")
 	ErrUnknownUETR    = errors.New("the outbox has no payment with this UETR")

@@ -15,6 +15,8 @@ type paymentTable struct {
 	entries      map[UETR]*entry
 	queues       map[uint64]*senderQueue // By sender, for those with queued payments.
 	lastSequence uint64
+	// removed payments have left the queue in the present command, without a decision of their own account.
+	removed []*entry
 }
 
 func (p *paymentTable) findQueued(uetr UETR, sender uint64) *entry {
@@ -31,7 +33,8 @@ func (p *paymentTable) listEntries() []*entry {
 	})
 }
 
-// removeEntry gives e the result of its account's decision or, if that is nil, uetr_conflict. A claim has no use without its payment.
+// removeEntry gives e the decision of its account. If that is nil, resolveRemovedEntries finds another
+// account's, whose record follows in the file. A claim has no use without its payment.
 func (p *paymentTable) removeEntry(q *senderQueue, e *entry, decision *storage.Record) {
 	if claim := p.findQueuedClaim(e); claim != nil {
 		p.removeEntry(q, claim, nil)
@@ -39,21 +42,46 @@ func (p *paymentTable) removeEntry(q *senderQueue, e *entry, decision *storage.R
 	delete(p.entries, e.UETR)
 	q.queuedCount--
 	q.setStamp(e, storage.Stamp{})
-	if decision != nil {
-		e.setResult(decision)
-	} else {
-		if t := e.transfer; t != nil && !t.isForeign() {
-			q.markForeign(t, t.getPayment()) // A node may hold it.
-		}
-		e.setConflict()
+	if e.stage == StageFinalized { // publishResults has set it, and a caller may be reading it.
+		return
 	}
+	if t := e.transfer; t != nil && (decision == nil || t.id != decision.ID || t.isForeign()) {
+		q.detachTransfer(t)
+		e.transfer = nil
+	}
+	if decision == nil && !e.isClaim() && p.store.IsLoaded() {
+		p.removed = append(p.removed, e)
+		return
+	}
+	e.setDecision(decision)
 	p.reportStatus(e)
 }
 
-func (p *paymentTable) reportStatus(e *entry) {
-	if p.options.OnStatus != nil && p.store.IsLoaded() && !e.isClaim() {
-		p.options.OnStatus(Result{Payment: e.Payment, TransferStatus: e.getStatus()})
+// resolveRemovedEntries follows each command, and each replay of other processes' frames.
+func (p *paymentTable) resolveRemovedEntries() error {
+	for ; len(p.removed) > 0; p.removed = p.removed[1:] {
+		e := p.removed[0]
+		decision, _, err := p.findMemberDecision(e.Payment)
+		if err != nil {
+			return err
+		}
+		e.setDecision(decision)
+		p.reportStatus(e)
 	}
+	p.removed = nil
+	return nil
+}
+
+func (p *paymentTable) reportStatus(e *entry) {
+	if p.options.OnStatus == nil || !p.store.IsLoaded() || e.isClaim() || e.transfer == nil {
+		return
+	}
+	payment := e.Payment
+	if e.isVoid() && e.stage == StageFinalized { // A void has no result of its own.
+		payment = e.getDecidedPayment()
+	}
+	result, _ := p.compareEntry(payment, e)
+	p.options.OnStatus(result)
 }
 
 // findNextEntry returns the first waiting payment of q, or nil, and what gets the next transfer: that payment or its claim.

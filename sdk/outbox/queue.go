@@ -34,7 +34,7 @@ func (u *queueUpdater) ApplyPayment(payment storage.Payment) {
 	u.payments.entries[e.UETR] = e
 	q := u.payments.queues[e.Sender]
 	if q == nil {
-		q = &senderQueue{account: u.store.GetAccount(e.Sender), needsBranch: true, needsProbe: true}
+		q = &senderQueue{environment: u.environment, account: u.store.GetAccount(e.Sender), needsBranch: true, needsProbe: true}
 		u.payments.queues[e.Sender] = q
 	}
 	q.queuedCount++
@@ -81,6 +81,8 @@ func (u *queueUpdater) ApplyRecord(r *storage.Record) {
 	}
 	e := u.payments.findQueued(r.UETR, r.Sender)
 	switch {
+	case e != nil && Payment(r.Payment).isCancellation(): // It follows another account's decision.
+		u.payments.removeEntry(q, e, nil)
 	case e != nil && isDecision(r):
 		if payment := Payment(r.Payment); payment.hasTag() && e.ExpirySlot == r.ExpirySlot && e.hasSameTerms(payment) {
 			r.Digest = e.Digest

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
@@ -44,50 +45,105 @@ func (e *environment) findSenderDecision(uetr UETR, sender uint64) (*storage.Rec
 	return e.findDecision(uetr, func(payment Payment) bool { return payment.Sender == sender })
 }
 
-// findKnown returns the queued payment with uetr, and the decisions of any sender. A transfer that
-// the ledger has ignored as a duplicate stands for its member's decision if that is in a gap.
-func (p *paymentTable) findKnown(uetr UETR) (known []Result, err error) {
-	if e := p.entries[uetr]; e != nil {
-		known = append(known, Result{Payment: e.Payment, TransferStatus: e.getStatus()})
-	}
+// uetrRecords is what the file has of one UETR, for every member.
+type uetrRecords struct {
+	// queued may be nil.
+	queued    *entry
+	decisions []storage.Record
+	// preemptedSenders have a duplicate or a cancellation, which shows that another account of their member has decided the UETR.
+	preemptedSenders []uint64
+}
+
+func (p *paymentTable) findUETRRecords(uetr UETR) (uetrRecords, error) {
 	records, err := p.store.FindRecords(uetr)
-	var duplicates []Payment
+	found := uetrRecords{queued: p.entries[uetr]}
 	for index := range records {
-		if records[index].Result == types.ResultDuplicate && !isDecision(&records[index]) {
-			duplicates = append(duplicates, Payment(records[index].Payment))
+		if r := &records[index]; r.Result == types.ResultDuplicate || Payment(r.Payment).isCancellation() {
+			found.preemptedSenders = append(found.preemptedSenders, r.Sender)
 		}
 	}
-	for _, r := range selectDecisions(records) {
-		if payment := Payment(r.Payment); p.findQueued(uetr, r.Sender) == nil && !payment.isCancellation() {
-			known = append(known, Result{Payment: payment, TransferStatus: newFinalStatus(r.ID, *r.Block, r.Index, r.Result)})
+	found.decisions = slices.DeleteFunc(selectDecisions(records), func(r storage.Record) bool {
+		return p.findQueued(uetr, r.Sender) != nil || Payment(r.Payment).isCancellation()
+	})
+	return found, err
+}
+
+// listResults returns the queued payment, and then the decisions in their order.
+func (u uetrRecords) listResults() (known []Result) {
+	if u.queued != nil {
+		known = append(known, Result{Payment: u.queued.Payment, TransferStatus: u.queued.getStatus()})
+	}
+	for _, r := range u.decisions {
+		known = append(known, Result{Payment: Payment(r.Payment), TransferStatus: newFinalStatus(r.ID, *r.Block, r.Index, r.Result)})
+	}
+	return known
+}
+
+// findKnown returns the queued payment with uetr, and the decisions of any sender.
+func (p *paymentTable) findKnown(uetr UETR) ([]Result, error) {
+	records, err := p.findUETRRecords(uetr)
+	return records.listResults(), err
+}
+
+// isPreempted reports whether records show a decision by the member of sender, even if they lack it.
+func (e *environment) isPreempted(records uetrRecords, sender uint64) bool {
+	return slices.ContainsFunc(records.preemptedSenders, func(other uint64) bool { return e.hasSameMember(sender, other) })
+}
+
+// findMemberIndex returns, among the payments with one UETR, the index of that of the member of sender, or -1. Before
+// protocol version 3 a member can have several. A settled one then comes first, so that no rejection hides it.
+func (e *environment) findMemberIndex(known []Result, sender uint64) int {
+	selected := -1
+	for index, result := range known {
+		if e.hasSameMember(result.Sender, sender) && e.hasSameMember(sender, result.Sender) && (selected < 0 || result.Status == sdk.StatusSettled) {
+			selected = index
 		}
 	}
-	for _, payment := range duplicates {
-		if !slices.ContainsFunc(known, func(other Result) bool { return p.hasSameMember(other.Sender, payment.Sender) }) {
-			known = append(known, Result{Payment: payment, TransferStatus: conflictStatus})
-		}
+	return selected
+}
+
+// findSenderIndex is findMemberIndex, but prefers the payment of sender itself.
+func (e *environment) findSenderIndex(known []Result, sender uint64) int {
+	if index := slices.IndexFunc(known, func(other Result) bool { return other.Sender == sender }); index >= 0 {
+		return index
 	}
-	return known, err
+	return e.findMemberIndex(known, sender)
+}
+
+// findMemberResult returns the queued payment or the decision with uetr of the member of sender, or nil. With isUnread, only a duplicate shows that there is one.
+func (p *paymentTable) findMemberResult(uetr UETR, sender uint64) (_ *Result, isUnread bool, _ error) {
+	records, err := p.findUETRRecords(uetr)
+	known := records.listResults()
+	if index := p.findMemberIndex(known, sender); index >= 0 {
+		return &known[index], false, err
+	}
+	return nil, p.isPreempted(records, sender), err
+}
+
+// findMemberDecision is findMemberResult for the record that is the result of payment.
+func (p *paymentTable) findMemberDecision(payment Payment) (_ *storage.Record, isUnread bool, _ error) {
+	records, err := p.findUETRRecords(payment.UETR)
+	records.queued = nil
+	if index := p.findSenderIndex(records.listResults(), payment.Sender); index >= 0 {
+		return &records.decisions[index], false, err
+	}
+	return nil, p.isPreempted(records, payment.Sender), err
 }
 
 // findEntry returns nil if payment is neither queued nor final.
 func (p *paymentTable) findEntry(payment Payment) (*entry, error) {
-	if e := p.entries[payment.UETR]; e != nil && (e.hasSameTerms(payment) || p.isVoidFor(e.Payment, payment.Sender)) {
+	if e := p.entries[payment.UETR]; e != nil && (e.Sender == payment.Sender || p.hasSameMember(payment.Sender, e.Sender)) &&
+		(e.isVoid() || e.hasSameTerms(p.adoptAccounts(payment, e.Payment))) {
 		return e, nil
+	}
+	decision, isUnread, err := p.findMemberDecision(payment)
+	if err != nil || decision == nil && !isUnread {
+		return nil, err
 	}
 	e := &entry{Payment: payment}
-	decision, err := p.findDecision(payment.UETR, func(other Payment) bool { return other.Sender == payment.Sender || p.isVoidFor(other, payment.Sender) })
-	if err != nil {
-		return nil, err
-	}
 	if decision != nil {
-		e.setResult(decision)
-		return e, nil
+		e.Payment = Payment(decision.Payment)
 	}
-	known, err := p.findKnown(payment.UETR)
-	if !slices.ContainsFunc(known, func(other Result) bool { return other.Finalized && p.hasSameMember(other.Sender, payment.Sender) }) {
-		return nil, err
-	}
-	e.setConflict() // It may have left the queue since it was enqueued.
+	e.setDecision(decision)
 	return e, nil
 }

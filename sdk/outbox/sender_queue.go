@@ -48,6 +48,7 @@ func (t *pendingTransfer) getPayment() Payment {
 // senderQueue has one account's transfers from its finalized nonce on, and the payments that have none yet. The outbox signs
 // no transfer after another with its UETR, and a queued UETR has no decision: so one account never pays a UETR twice.
 type senderQueue struct {
+	*environment
 	account *storage.Account
 	// pending has consecutive nonces, from account.FinalizedNonce on.
 	pending []*pendingTransfer
@@ -159,7 +160,7 @@ func (q *senderQueue) attachToForeign(e *entry) (isAttached bool) {
 	}
 	t := transfers[0]
 	e.transfer, t.entry = t, e
-	e.isConflict = e.conflictsWith(*t.foreign)
+	e.isConflict = q.compareDecision(request{Payment: e.Payment}, evidence{decided: t.foreign}) == verdictDifferent
 	e.updateStage()
 	return true
 }
@@ -171,6 +172,14 @@ func (q *senderQueue) markForeign(t *pendingTransfer, terms Payment) {
 		q.foreign = map[UETR][]*pendingTransfer{}
 	}
 	q.foreign[terms.UETR] = append(q.foreign[terms.UETR], t)
+}
+
+// detachTransfer ends the link from t to its payment. t stays pending, because a node may hold it.
+func (q *senderQueue) detachTransfer(t *pendingTransfer) {
+	if !t.isForeign() {
+		q.markForeign(t, t.getPayment())
+	}
+	t.entry = nil
 }
 
 // releaseTransfer precedes the removal of t from pending. Unless its payment is final, that waits for a new transfer.

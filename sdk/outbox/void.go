@@ -29,11 +29,6 @@ func isVoidTransfer(transfer *types.Transfer) bool {
 	return payment.isVoid()
 }
 
-// isVoidFor reports whether other is a void of the member of sender.
-func (e *environment) isVoidFor(other Payment, sender uint64) bool {
-	return other.isVoid() && e.hasSameMember(sender, other.Sender)
-}
-
 // EnqueueVoid durably queues a void from sender, ahead of unsigned payments. It leaves a UETR that the member has queued or
 // decided as it is. Its errors are those of EnqueueInstant.
 func (o *Outbox) EnqueueVoid(ctx context.Context, uetr UETR, sender uint64) error {
@@ -46,18 +41,22 @@ func (o *Outbox) Cancel(ctx context.Context, uetr UETR, sender uint64) error {
 }
 
 // WaitForDecision returns the payment or void with uetr of the member of sender, when it is final or else at deadline.
-// It returns ErrUnknownUETR at once if that is neither queued nor in the blocks that were read.
+// It returns ErrUnknownUETR at once if that is neither queued nor in the blocks that were read, and sdk.ErrHistoryUnavailable
+// if the ledger has decided it in a gap.
 func (o *Outbox) WaitForDecision(ctx context.Context, uetr UETR, sender uint64, deadline time.Time) (Result, error) {
+	absence := ErrUnknownUETR
 	result, err := waitForBlocks(ctx, o, &o.outgoing.progress, deadline, func() (*Result, bool, error) {
-		known, err := o.payments.findKnown(uetr)
-		result := o.selectMemberResult(known, sender)
+		result, isUnread, err := o.payments.findMemberResult(uetr, sender)
+		if isUnread {
+			absence = errUnreadDecision
+		}
 		return result, result == nil || result.Finalized, err
 	})
 	if err != nil {
 		return Result{}, err
 	}
 	if result == nil {
-		return Result{}, ErrUnknownUETR
+		return Result{}, absence
 	}
 	return *result, nil
 }
@@ -81,8 +80,8 @@ func (p *paymentTable) applyReplacement(e *entry) {
 	if claim := p.findQueuedClaim(e); claim != nil {
 		p.removeEntry(q, claim, nil)
 	}
-	if t := e.transfer; t != nil && !t.isForeign() { // Unlike the process that wrote the frame, this one has seen another outbox's transfer.
-		q.markForeign(t, t.getPayment())
+	if e.transfer != nil { // Unlike the process that wrote the frame, this one has seen another outbox's transfer.
+		q.detachTransfer(e.transfer)
 	}
 	q.setStamp(e, storage.Stamp{})
 	e.Payment, e.isInstant, e.isWaiting = buildVoid(e.UETR, e.Sender), false, false

@@ -97,10 +97,8 @@ func (s *Service) sumEarlierReturns(ctx context.Context, id ReturnID, member uin
 	}
 	known, err := s.Outbox.ListKnownPayments(ctx, uetrs...)
 	for index, results := range known {
-		// Another member can send any UETR. A conflict stands for a decision in a gap, whose amount is unknown.
-		results = slices.DeleteFunc(results, func(result outbox.Result) bool {
-			return !result.Finalized || result.Reason == outbox.ReasonConflict || !s.isAccountOf(result.Sender, member)
-		})
+		// Another member can send any UETR.
+		results = slices.DeleteFunc(results, func(result outbox.Result) bool { return !result.Finalized || !s.isAccountOf(result.Sender, member) })
 		if len(results) == 0 {
 			return 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "return number=%d has no final result, which number=%d needs; repeat its request first",
 				index+1, id.Number)
