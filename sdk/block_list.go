@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,13 +183,26 @@ func (v *Verifier) readAncestors(ctx context.Context, client *Client, from types
 		return ids, nil
 	}
 	// Only the parent's position distinguishes empty positions from omitted blocks.
-	parent, err := client.GetParentHeader(ctx, first)
+	parentPosition, err := v.findParentPosition(ctx, client, first)
 	if err != nil {
 		return nil, err
 	}
-	if !parent.Position.IsBefore(from) {
+	if !parentPosition.IsBefore(from) {
 		return nil, fmt.Errorf("%s: the first header from position=%d has a parent with position=%d, expected an earlier one",
-			client.URL(), from, parent.Position)
+			client.URL(), from, parentPosition)
 	}
 	return ids, nil
+}
+
+// findParentPosition needs no pruned parent if the finalized block child certifies it, as nearly every block does (STF-CERT-2, STF-SEGMENT-1).
+func (v *Verifier) findParentPosition(ctx context.Context, client *Client, child types.BlockHeader) (types.Position, error) {
+	parent, err := client.GetParentHeader(ctx, child)
+	if !errors.Is(err, ErrHistoryUnavailable) {
+		return parent.Position, err
+	}
+	block, blockError := v.GetFinalizedBlock(ctx, client, newBlockID(child))
+	if blockError == nil && len(block.Body.Certificates) > 0 && block.Body.Certificates[0].Data.BlockRoot == child.ParentRoot {
+		return child.JustifiedPosition, nil
+	}
+	return types.Position{}, cmp.Or(blockError, err)
 }

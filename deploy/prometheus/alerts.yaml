@@ -51,7 +51,12 @@ groups:
     rules:
       # Each node counts only for the transfers that it holds.
       - record: member:puddlewick_omitting_slots:increase1h
-        expr: max by (member, name) (round(increase(puddlewick_omitting_slots_total[1h])))
+        # A counter appears with its first increment, which increase() does not see.
+        expr: |
+          max by (member, name) (
+            (round(increase(puddlewick_omitting_slots_total[1h])) + 1 unless puddlewick_omitting_slots_total offset 1h and on (instance) up offset 1h == 1)
+            or round(increase(puddlewick_omitting_slots_total[1h]))
+          )
       # Overload, or a node's own links, count against nearly every slot. Faulty members propose under a third of them.
       - record: network:puddlewick_omitting_slots:ratio2m
         expr: max(sum by (instance) (increase(puddlewick_omitting_slots_total[2m]))) / 20

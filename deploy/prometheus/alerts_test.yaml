@@ -407,6 +407,17 @@ tests:
             exp_annotations: {summary: "The proposers of alder have left out waiting transfers in 7 slots of the last hour"}
           - exp_labels: {severity: warning, member: 1, name: birch}
             exp_annotations: {summary: "The proposers of birch have left out waiting transfers in 7 slots of the last hour"}
+  # A node exports a member's counter only from its first omission on.
+  - input_series:
+      - {series: 'up{job="puddlewick",instance="n"}', values: '1x400'}
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="0",name="alder"}', values: '_x370 1x4 2 3 4 5x20'}
+    interval: 10s
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: PuddlewickTransfersOmitted
+        exp_alerts:
+          - exp_labels: {severity: warning, member: 0, name: alder}
+            exp_annotations: {summary: "The proposers of alder have left out waiting transfers in 5 slots of the last hour"}
   # An overload counts against every slot for two minutes. Only alder continues.
   - input_series:
       - {series: 'puddlewick_omitting_slots_total{instance="n",member="0",name="alder"}', values: '0+3x10'}

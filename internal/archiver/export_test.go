@@ -351,6 +351,34 @@ func TestLostFileLeavesItsCopyReadable(t *testing.T) {
 	f.requireExport(f.path, second.path)
 }
 
+func TestVerifyFindsOmittedBlocksAtTheStartOfTheArchive(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.fromSlot = 5
+	_, err := f.exportTo(f.path)
+	f.requireNoError(err)
+	f.rewriteFile(0, forgeries["omitted first block"])
+	if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{f.getFileName(0)}) {
+		t.Errorf("verification=%+v, expected a failure of the first file", result)
+	}
+}
+
+func TestVerifyBlamesAManifestThatLacksHandoffs(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(4)
+	f.ReplaceGroup()
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	f.requireNoError(os.Remove(filepath.Join(f.path, archive.ManifestName)))
+	exporter, err := f.openExporter(f.path) // It rebuilds the manifest without asking a node.
+	f.requireNoError(err)
+	f.requireNoError(exporter.Close())
+	if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{archive.ManifestName}) {
+		t.Errorf("verification=%+v, expected a failure of only the manifest", result)
+	}
+	f.requireExport(f.path)
+}
+
 func TestVerifyNeedsAProofOfTheEndOfTheLastRange(t *testing.T) {
 	f := newFixture(t, types.Version3)
 	f.advanceSlots(8)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/audit"
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/archive"
@@ -265,4 +266,38 @@ func TestFollowFeedOutlastsAnOutageOfTheArchive(t *testing.T) {
 			t.Errorf("item_count=%d error=%v, expected %d items after the outage", itemCount, err, len(f.sent))
 		}
 	})
+}
+
+func TestOldestBlockProvesThePositionOfItsPrunedParent(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(3)
+	f.SkipToSlot(9)
+	f.advanceSlots(1)
+	f.submitTransfer(0)
+	f.AddViewChange()
+	f.advanceSlots(2)
+	chain := f.GetFinalizedChain()
+	viewChange := slices.IndexFunc(chain, func(snapshot consensus.Snapshot) bool { return snapshot.Block.Header.Position.GetView() > 0 })
+	afterEmptySlots := slices.IndexFunc(chain, func(snapshot consensus.Snapshot) bool { return snapshot.Block.Header.Position.GetSlot() == 9 })
+	for _, index := range []int{viewChange, afterEmptySlots} {
+		parent := chain[index-1].Block
+		nodes := f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			request.URL.Path = strings.Replace(request.URL.Path, parent.Root().String(), types.Root{1}.String(), 1) // The node knows no such block.
+			return f.RoundTrip(request)
+		}))
+		finalized, err := nodes.GetVerifier().GetFinalizedHeader(t.Context(), nodes.GetCurrent())
+		f.requireNoError(err)
+		ids, err := nodes.GetVerifier().ListFinalizedBlocks(t.Context(), nodes.GetCurrent(), finalized, parent.Header.Position.GetSuccessor())
+		if err != nil || ids[0].Root != chain[index].Block.Root() {
+			t.Errorf("ids=%v error=%v, expected the block at position=%d first", ids, err, chain[index].Block.Header.Position)
+		}
+		hidingNodes := f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			request.URL.Path = strings.Replace(request.URL.Path, parent.Root().String(), types.Root{1}.String(), 1)
+			request.URL.RawQuery = strings.Replace(request.URL.RawQuery, parent.Header.Position.String(), parent.Header.Position.GetSuccessor().String(), 1)
+			return f.RoundTrip(request)
+		}))
+		if ids, err := hidingNodes.GetVerifier().ListFinalizedBlocks(t.Context(), hidingNodes.GetCurrent(), finalized, parent.Header.Position); err == nil {
+			t.Errorf("ids=%v, expected an error for a node that omits the block at position=%d", ids, parent.Header.Position)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
@@ -43,11 +44,15 @@ type Verification struct {
 	Failures      []string `json:"failures"`
 }
 
+// errMissingHandoff leaves a file unverified. A manifest that was rebuilt while no node answered has no handoff.
+var errMissingHandoff = errors.New("ARCHIVE-MANIFEST-1: the manifest lacks a handoff, which the next export adds from a node")
+
 // chainChecker verifies the files of one archive in order.
 type chainChecker struct {
 	blockChecker
-	proofs *proofs.Verifier
-	result Verification
+	proofs       *proofs.Verifier
+	handoffCount uint64
+	result       Verification
 	// parentRoot is that of the last block before end, or zero after a gap or a failure.
 	parentRoot types.Root
 	end        types.Position
@@ -68,7 +73,7 @@ func VerifyFiles(
 	c := chainChecker{
 		blockChecker: blockChecker{chain.GenesisRoot, map[uint64]types.BLSKey{}}, proofs: proofs.NewVerifier(chain, genesisSet),
 		result:     Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot), types.Position{}), Failures: []string{}},
-		parentRoot: chain.GenesisRoot, end: archive.FirstPosition,
+		parentRoot: chain.GenesisRoot, end: archive.FirstPosition, handoffCount: uint64(len(manifest.Handoffs.Records)),
 	}
 	c.result.DamagedFiles = []string{} // The manifest's marks may be outdated.
 	if err := c.proofs.AddHandoffs(manifest.Handoffs.Records...); err != nil {
@@ -86,7 +91,13 @@ func VerifyFiles(
 		if ctx.Err() != nil {
 			return c.result, context.Cause(ctx)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errMissingHandoff):
+			c.unproved, c.parentRoot = nil, types.Root{}
+			if !slices.Contains(c.result.DamagedFiles, archive.ManifestName) {
+				c.addFailure(archive.ManifestName, err)
+			}
+		case err != nil:
 			c.endSequence()
 			c.addFailure(entry.Range.GetFileName(), err)
 		}
@@ -116,6 +127,12 @@ func (c *chainChecker) endSequence() {
 }
 
 func (c *chainChecker) checkFile(file *archive.File, content io.ReaderAt) error {
+	if len(file.Records) > 0 && file.Records[0].SetNumber > c.handoffCount {
+		return fmt.Errorf("%w: the file's record has set_number=%d, expected at most %d", errMissingHandoff, file.Records[0].SetNumber, c.handoffCount)
+	}
+	if len(file.Blocks) > 0 && !file.Blocks[0].Signed.Header.JustifiedPosition.IsBefore(file.Range.From) {
+		return fmt.Errorf("ARCHIVE-VERIFY-2: it lacks the block at position=%d, which its first block names as justified", file.Blocks[0].Signed.Header.JustifiedPosition)
+	}
 	senders := archive.SenderTable{}
 	for block, err := range readBlocks(len(file.Blocks), func(index int) (*types.SignedBlock, error) { return c.checkBlock(file.ReadBlock(content, index)) }) {
 		if err != nil {
