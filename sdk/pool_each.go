@@ -2,8 +2,6 @@ package sdk
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"time"
 )
@@ -37,20 +35,4 @@ func CallEach[T any](ctx context.Context, p *Pool, call func(context.Context, *C
 	}
 	calls.Wait()
 	return answers
-}
-
-// CallMostFinalized is Call in descending order of the nodes' finalized blocks, as they report them.
-// A node that is cut off with a minority answers every request, so Call would never leave it.
-func CallMostFinalized[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
-	answers := CallEach(ctx, p, func(ctx context.Context, client *Client) (Header, error) { return client.GetHeader(ctx, Finalized) })
-	answers = slices.DeleteFunc(answers, func(answer NodeAnswer[Header]) bool { return answer.Err != nil })
-	slices.SortStableFunc(answers, func(first, second NodeAnswer[Header]) int {
-		return second.Value.Header.Position.Compare(first.Value.Header.Position)
-	})
-	for _, answer := range answers {
-		if result, err = call(answer.Client); err == nil || errors.Is(err, ErrRateLimited) {
-			return result, err
-		}
-	}
-	return Call(ctx, p, call) // It reports the nodes' failures in the form that IsPermanent reads.
 }

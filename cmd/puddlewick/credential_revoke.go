@@ -64,7 +64,7 @@ func (f serialFlags) selectSerial(input draftInput) (uint64, error) {
 	genesisRoot := input.network.GenesisRoot
 	serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
 	if err != nil {
-		return credential.ReadSerialToRevoke(input.arguments[0], input.member, genesisRoot, &input.head.Core)
+		return credential.ReadSerialToRevoke(input.arguments[0], input.member, genesisRoot, &input.unprovedHead.Core)
 	}
 	if credentialrules.IsKeySerial(serial, input.member, genesisRoot) {
 		if !f.shouldRevokeKey {
@@ -89,7 +89,7 @@ func (f serialFlags) checkTokenSerial(input draftInput, serial uint64) error {
 			"serial=%d may be that of a node's or signer's credential from version 0.2.0 or earlier, and revoking it would leave that key's renewals valid; "+
 				"give the key's credential file, or add --token if the serial is a token's", serial)
 	}
-	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey ||
+	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.unprovedHead.Core.Members[input.member].PublicKey); hasGenesisKey ||
 		f.shouldRevokeSuccessor {
 		return nil
 	}
@@ -102,9 +102,9 @@ func checkUnrevoked(input draftInput, serial uint64) error {
 	switch {
 	case credentialrules.IsSerialRevoked(input.member, serial, &input.finalized.Core):
 		return fmt.Errorf("serial=%d is already revoked", serial)
-	case credentialrules.IsSerialRevoked(input.member, serial, &input.head.Core):
+	case credentialrules.IsSerialRevoked(input.member, serial, &input.unprovedHead.Core):
 		return fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d",
-			serial, input.finalized.Core.Position.GetSlot(), input.head.Core.Position.GetSlot())
+			serial, input.finalized.Core.Position.GetSlot(), input.unprovedHead.Core.Position.GetSlot())
 	}
 	return nil
 }

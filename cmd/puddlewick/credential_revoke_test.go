@@ -21,7 +21,6 @@ import (
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
@@ -57,7 +56,7 @@ func (f *operatorFixture) includeSubmittedOperations(afterInclusion func()) {
 func (f *operatorFixture) checkMemberNonce(ctx context.Context, operation types.Operation) error {
 	pool := f.network.NewPool(0, f.network)
 	defer pool.Close()
-	head, err := governance.GetManifest(ctx, pool, sdk.Head)
+	head, err := governance.FetchUnprovedHead(ctx, pool, types.Position{})
 	if err != nil {
 		return err
 	}

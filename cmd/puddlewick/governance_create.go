@@ -64,7 +64,7 @@ func newChangeSetCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return governance.NewChangeSet(&input.head.Core, sortGroupIDs(*removed), contributions)
+		return governance.NewChangeSet(&input.finalized.Core, sortGroupIDs(*removed), contributions)
 	})
 }
 
@@ -103,7 +103,7 @@ func checkUnusedKeys(input draftInput, publicKeys []types.EdKey) error {
 			return fmt.Errorf("public_key=%s is given twice; %s", publicKey, remedy)
 		}
 	}
-	used, err := governance.FindUsedKey(input.ctx, input.pool, input.member, publicKeys, input.head.AccountCount)
+	used, err := governance.FindUsedKey(input.ctx, input.pool, input.member, publicKeys, input.unprovedHead.AccountCount)
 	if used != nil {
 		return fmt.Errorf("member %d already has an account with public_key=%s; `account list` shows its index once it is finalized; %s", input.member, *used, remedy)
 	}

@@ -14,11 +14,12 @@ import (
 
 // draftInput is what an operation is drafted from.
 type draftInput struct {
-	ctx             context.Context
-	pool            *sdk.Pool
-	arguments       []string
-	network         *sdk.Network
-	head, finalized *types.StateManifest
+	ctx       context.Context
+	pool      *sdk.Pool
+	arguments []string
+	network   *sdk.Network
+	// finalized is proved, and the only source of a payload. unprovedHead gives the nonce, and can refuse a draft.
+	finalized, unprovedHead *types.StateManifest
 	// member is the active member whose operation it is, or 0 for one of the consortium.
 	member uint64
 	// predecessor is the operation of --after, or nil.
@@ -131,16 +132,19 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 			return err
 		}
 	}
+	var file *governance.File
 	payload, err := buildPayload(input)
-	if err != nil {
-		return err
+	if err == nil {
+		file, err = f.draftOperation(command, c, input, payload)
 	}
-	file, err := f.draftOperation(command, c, input, payload)
+	if err != nil && c.notCurrentError != nil {
+		return fmt.Errorf("%w: no draft, because %w", c.notCurrentError, err)
+	}
 	if err == nil && getNextVersion(input) < types.Version3 {
 		err = f.checkPlainNonce(command, pool, input, file)
 	}
 	if err == nil && f.shouldSubmit {
-		err = f.signer.approveOperation(c, &input.head.Core, file)
+		err = f.signer.approveOperation(c, &input.unprovedHead.Core, file)
 	}
 	if err == nil && f.outputPath != "" {
 		err = file.Write(f.outputPath)
@@ -149,7 +153,7 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 	if err == nil && (!*f.submission.isJSON || !f.shouldSubmit) {
 		var owners *sdk.Owners
 		if owners, err = input.fetchOwners(file.GetAccount()); err == nil {
-			err = c.printOperation(command.OutOrStdout(), *f.submission.isJSON, file, registry{&input.head.Core, owners})
+			err = c.printOperation(command.OutOrStdout(), *f.submission.isJSON, file, registry{&input.finalized.Core, owners})
 		}
 	}
 	if err != nil || !f.shouldSubmit {
@@ -159,7 +163,7 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 }
 
 func getNextVersion(input draftInput) uint64 {
-	return input.head.Core.GetVersion(input.head.Core.Position.GetSlot() + 1)
+	return input.unprovedHead.Core.GetVersion(input.unprovedHead.Core.Position.GetSlot() + 1)
 }
 
 // checkPlainNonce guards against a reorg before version 3, where a nonce does not name the operation that precedes it.
@@ -192,43 +196,35 @@ func (f *draftFlags) waitForInput(command *cobra.Command, c *connection, pool *s
 }
 
 func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
-	fetchFromNode := func(client *sdk.Client) (draftInput, types.Position, error) {
-		finalized, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
-		if err != nil {
-			return draftInput{}, types.Position{}, err
-		}
-		head, err := getHeadManifest(ctx, client, &finalized.Core)
-		return draftInput{ctx: ctx, pool: pool, arguments: arguments, network: c.network, head: head, finalized: finalized}, finalized.Core.Position, err
-	}
-	var input draftInput
+	input := draftInput{ctx: ctx, pool: pool, arguments: arguments, network: c.network}
 	var err error
 	if f.authority == revocationAuthority || f.authority == consortiumRevocationAuthority { // It is urgent, and so waits for no proof.
-		input, err = sdk.CallMostFinalized(ctx, pool, func(client *sdk.Client) (draftInput, error) {
-			input, _, err := fetchFromNode(client)
-			return input, err
-		})
+		input.finalized, err = governance.FetchFinalizedManifest(ctx, pool)
 	} else {
 		var freshness sdk.Freshness
-		input, freshness, err = sdk.CallCurrent(ctx, pool, fetchFromNode)
+		input.finalized, freshness, err = governance.FetchCurrentManifest(ctx, pool)
 		if !f.shouldSubmit { // An operation from an outdated state could repeat one that is finalized.
 			err = c.recordFreshness(freshness, err)
 		}
+	}
+	if err == nil {
+		input.unprovedHead, err = governance.FetchUnprovedHead(ctx, pool, input.finalized.Core.Position)
 	}
 	switch {
 	case err != nil || f.authority == consortiumAuthority || f.authority == consortiumRevocationAuthority:
 		return input, err
 	case f.signer.hasIndex():
 		input.member = f.signer.index
-		return input, governance.CheckActiveMember(&input.head.Core, input.member)
+		return input, governance.CheckActiveMember(&input.unprovedHead.Core, input.member)
 	case f.signer.keyPath == "" && c.devnet != nil && f.hasAccountArgument:
 		if input.member, err = input.fetchAccountOwner(arguments[0]); err != nil {
 			return input, err
 		}
-		return input, governance.CheckActiveMember(&input.head.Core, input.member)
+		return input, governance.CheckActiveMember(&input.unprovedHead.Core, input.member)
 	case f.signer.keyPath == "":
 		return input, errors.New("this operation belongs to one member, expected --member INDEX or --member-key FILE")
 	}
-	input.member, _, err = f.signer.readMemberKey(c, &input.head.Core)
+	input.member, _, err = f.signer.readMemberKey(c, &input.unprovedHead.Core)
 	return input, err
 }
 
@@ -238,7 +234,7 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 		return nil, err
 	}
 	expirySlot := uint64(max(c.network.Config.SlotAt(expiryTime.UnixMilli()), 0))
-	file, err := governance.NewFile(c.network.GenesisRoot, &input.head.Core, payload, input.member, expirySlot)
+	file, err := governance.NewFile(c.network.GenesisRoot, &input.unprovedHead.Core, payload, input.member, expirySlot)
 	if err != nil {
 		return nil, err
 	}
@@ -251,7 +247,7 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 		return nil, err
 	}
 	file.Operation.Nonce = min(nonce, nextNonce)
-	head, err := file.ReadHead(input.ctx, input.pool, input.head)
+	head, err := file.ReadHead(input.ctx, input.pool, input.unprovedHead)
 	if err != nil {
 		return nil, err
 	}

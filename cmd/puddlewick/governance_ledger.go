@@ -74,17 +74,23 @@ func parseOwnAccounts(input draftInput) (accounts []uint64, err error) {
 	return accounts, nil
 }
 
-// getBlockedAccounts returns the lists that the draft replaces. The draft's nonce names the operation
+// getBlockedAccounts returns the proved lists that the draft replaces. The draft's nonce names the operation
 // that precedes it, so no other change of the lists can come in between and be overwritten.
 func getBlockedAccounts(input draftInput) (types.BlockAccounts, error) {
-	if input.head.Core.Shape < types.LedgerShape {
-		return types.BlockAccounts{}, errors.New("the chain has no version 3 block, expected one to block accounts")
+	finalized := &input.finalized.Core
+	if finalized.Shape < types.LedgerShape {
+		return types.BlockAccounts{}, errors.New("the chain has no finalized version 3 block, expected one to block accounts")
 	}
 	if input.predecessor != nil {
 		return types.BlockAccounts{}, errors.New(
 			"block-accounts changes the lists of the current state, so it cannot be drafted with --after; submit that operation first")
 	}
-	ledger := input.head.Core.Ledgers[input.member]
+	// The member has a finalized account, so the finalized state has the member.
+	if nonce := finalized.Members[input.member].Nonce; input.unprovedHead.Core.Members[input.member].Nonce != nonce {
+		return types.BlockAccounts{}, fmt.Errorf(
+			"member %d's operation with nonce=%d is not finalized, and may change its blocked accounts; repeat this command when it is", input.member, nonce)
+	}
+	ledger := finalized.Ledgers[input.member]
 	return types.BlockAccounts{DebitBlocked: ledger.DebitBlocked, CreditBlocked: ledger.CreditBlocked}, nil
 }
 

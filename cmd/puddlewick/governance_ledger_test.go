@@ -1,11 +1,20 @@
 package main
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 func (f *operatorFixture) getFinalizedState() *types.State {
@@ -61,5 +70,64 @@ func TestDraftFollowsOnlyTheOperationThatItNames(t *testing.T) {
 	f.requireNoError(f.tryCommand("governance submit DIR/1.json --timeout 30s"))
 	if revocations := f.getFinalizedState().Core.Revocations; len(revocations) != 2 {
 		t.Errorf("revocations=%v, expected both", revocations)
+	}
+}
+
+// forgeHeadState puts a proxy before the node that edits its head state's manifest.
+func (f *operatorFixture) forgeHeadState(edit func(*types.StateCore)) {
+	nodeURL, err := url.Parse(f.NodeURLs[0])
+	f.requireNoError(err)
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(nodeURL))
+	mux.HandleFunc("GET /puddlewick/v1/states/head/manifest", func(writer http.ResponseWriter, request *http.Request) {
+		head, err := f.network.Nodes[0].NewClient().GetManifest(request.Context(), sdk.Head)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		edit(&head.Core)
+		_, _ = writer.Write(ssz.MarshalUnchecked(head)) // The command reports a failure.
+	})
+	server := httptest.NewServer(mux)
+	f.t.Cleanup(server.Close)
+	f.NodeURLs[0] = server.URL
+}
+
+func TestBlockAccountsSignsOnlyProvedLists(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.writeRenewedCredential()
+	f.includeSubmittedOperations(func() { f.network.Advance() })
+	own := f.listAccounts(1)
+	const line = "governance create block-accounts %d --member-key DIR/genesis.key --submit --timeout 30s"
+	f.requireNoError(f.tryCommand(fmt.Sprintf(line, own[0])))
+	f.forgeHeadState(func(core *types.StateCore) { core.Ledgers[1].DebitBlocked = own[2:3] })
+	f.requireNoError(f.tryCommand(fmt.Sprintf(line, own[1])))
+	if blocked := f.getFinalizedState().Core.Ledgers[1].DebitBlocked; !slices.Equal(blocked, own[:2]) {
+		t.Errorf("debit_blocked=%v, expected %v", blocked, own[:2])
+	}
+	f.network.ApplyOperation(1, types.BlockAccounts{})
+	f.expectFailure(fmt.Sprintf(line, own[2]), "is not finalized")
+}
+
+func TestIssuerKeepsFinalizedRevocationsThatTheHeadOmits(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.writeRenewedCredential()
+	f.includeSubmittedOperations(func() { f.network.Advance() })
+	publicKey := keys.GetPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	line := fmt.Sprintf("credential issue node --public-key %s --member-key DIR/genesis.key --output DIR/new.credential", publicKey)
+	f.requireNoError(f.tryCommand(line))
+	f.requireNoError(f.tryCommand("credential revoke DIR/new.credential --member-key DIR/genesis.key --submit --timeout 30s"))
+	f.forgeHeadState(func(core *types.StateCore) { core.Revocations = nil })
+	f.expectFailure(line, "revoked")
+}
+
+func TestRefusalFromAnOutdatedStateIsInconclusive(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.writeRenewedCredential()
+	f.network.SetStalled(true)
+	for _, operation := range []string{"issue --account 9999 --amount 5", "block-accounts 9999 --member-key DIR/genesis.key"} {
+		if err := f.tryCommand("governance create " + operation + " --output DIR/draft.json"); !errors.Is(err, sdk.ErrInconclusive) {
+			t.Errorf("%s: error=%v, expected %v", operation, err, sdk.ErrInconclusive)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -73,20 +74,12 @@ It also lists the nodes that lack the latest version, among those of --node and 
 
 // fetchManifest returns the proved finalized manifest, or with sdk.Head the unproved head of the node that has served it.
 func fetchManifest(ctx context.Context, pool *sdk.Pool, id sdk.ID) (*types.StateManifest, sdk.Freshness, error) {
-	return sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (*types.StateManifest, types.Position, error) {
-		finalized, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
-		if err != nil {
-			return nil, types.Position{}, err
-		}
-		if id == sdk.Finalized {
-			return finalized, finalized.Core.Position, nil
-		}
-		head, err := client.GetManifest(ctx, id)
-		if err != nil {
-			return nil, types.Position{}, err
-		}
-		return head, finalized.Core.Position, checkHeadPosition(client, &head.Core, &finalized.Core)
-	})
+	finalized, freshness, err := governance.FetchCurrentManifest(ctx, pool)
+	if id == sdk.Finalized || finalized == nil {
+		return finalized, freshness, err
+	}
+	head, headError := governance.FetchUnprovedHead(ctx, pool, finalized.Core.Position)
+	return head, freshness, cmp.Or(headError, err)
 }
 
 func (c *connection) fetchProtocolStatus(ctx context.Context, core *types.StateCore) (protocolStatus, error) {

@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -99,32 +99,18 @@ func fetchCurrent[T any](ctx context.Context, c *connection, call func(*sdk.Veri
 	})
 }
 
-// fetchHeadCore returns the core of an unproved head state that is not older than finalized.
+// fetchHeadCore returns the core of an unproved head state that is not older than finalized, and lacks none of its revocations.
 func (c *connection) fetchHeadCore(ctx context.Context, finalized *types.StateCore) (*types.StateCore, error) {
 	return fetchFromPool(ctx, c, func(pool *sdk.Pool) (*types.StateCore, error) {
-		return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateCore, error) {
-			head, err := getHeadManifest(ctx, client, finalized)
-			if err != nil {
-				return nil, err
-			}
-			return &head.Core, nil
-		})
+		head, err := governance.FetchUnprovedHead(ctx, pool, finalized.Position)
+		if err != nil {
+			return nil, err
+		}
+		head.Core.Revocations = slices.Concat(finalized.Revocations, slices.DeleteFunc(head.Core.Revocations, func(revocation types.Revocation) bool {
+			return slices.Contains(finalized.Revocations, revocation)
+		}))
+		return &head.Core, nil
 	})
-}
-
-func getHeadManifest(ctx context.Context, client *sdk.Client, finalized *types.StateCore) (*types.StateManifest, error) {
-	head, err := client.GetManifest(ctx, sdk.Head)
-	if err != nil {
-		return nil, err
-	}
-	return head, checkHeadPosition(client, &head.Core, finalized)
-}
-
-func checkHeadPosition(client *sdk.Client, head, finalized *types.StateCore) error {
-	if head.Position.IsBefore(finalized.Position) {
-		return fmt.Errorf("%s is behind: its head has position=%d, expected at least the finalized %d", client.URL(), head.Position, finalized.Position)
-	}
-	return nil
 }
 
 func fetchFromPool[T any](ctx context.Context, c *connection, fetch func(*sdk.Pool) (T, error)) (T, error) {

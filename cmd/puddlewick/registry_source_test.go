@@ -167,7 +167,11 @@ func TestDraftRefusesAMemberIndexThatIsNotFinalized(t *testing.T) {
 		"governance create rotate-member-key 5 --output DIR/rotate.json --public-key " + fir.Contribution.Nodes[0].PublicKey.String(),
 	}
 	for _, line := range lines {
-		f.expectFailure(line, "member=5 is not finalized")
+		expected := "member=5 is not finalized"
+		if strings.Contains(line, "change-set") { // It names the member by its key, which only the finalized state may resolve.
+			expected = "wait until that is finalized"
+		}
+		f.expectFailure(line, expected)
 	}
 	f.network.Advance()
 	for _, line := range lines {

@@ -15,7 +15,7 @@ type OpenedAccount struct {
 }
 
 // listOpenedAccounts returns the accounts that operation opened in the block with blockRoot, which
-// descends from the state of earlier. It counts the accounts opened in between, because a node does
+// descends from the proved state of earlier. It counts the accounts opened in between, because a node does
 // not serve that block's state, and a key does not identify an account.
 func listOpenedAccounts(ctx context.Context, pool *sdk.Pool, operation types.Operation,
 	blockRoot types.Root, earlier *types.StateManifest) ([]OpenedAccount, error) {
@@ -25,7 +25,9 @@ func listOpenedAccounts(ctx context.Context, pool *sdk.Pool, operation types.Ope
 	}
 	firstIndex := earlier.AccountCount
 	for {
-		block, err := sdk.Call(ctx, pool, func(client *sdk.Client) (*types.SignedBlock, error) { return client.GetBlockByRoot(ctx, blockRoot) })
+		block, err := sdk.Call(ctx, pool, func(client *sdk.Client) (sdk.Block, error) {
+			return pool.GetVerifier().GetBlock(ctx, client, blockRoot)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -35,10 +37,10 @@ func listOpenedAccounts(ctx context.Context, pool *sdk.Pool, operation types.Ope
 			}
 			firstIndex += uint64(len(getOpenedKeys(signed.Operation)))
 		}
-		if block.Header.Height <= earlier.Core.Height+1 {
+		if block.Height <= earlier.Core.Height+1 {
 			break
 		}
-		blockRoot = block.Header.ParentRoot
+		blockRoot = block.ParentRoot
 	}
 	accounts := make([]OpenedAccount, len(publicKeys))
 	for offset, publicKey := range publicKeys {

@@ -58,7 +58,8 @@ func listUnregisteredGroups(core *types.StateCore, contribution *genesis.Contrib
 			contribution.PublicKey, namesake, core.Members[namesake].PublicKey)
 	}
 	if !isMember {
-		return nil, 0, fmt.Errorf("no active member has the key %s; admit it first", contribution.PublicKey)
+		return nil, 0, fmt.Errorf("no active member has the key %s at slot %d; admit it first, and wait until that is finalized",
+			contribution.PublicKey, core.Position.GetSlot())
 	}
 	for _, node := range contribution.Nodes {
 		if len(node.Validators) == 0 {

@@ -16,6 +16,8 @@ import (
 type operationSender struct {
 	pool *sdk.Pool
 	file *File
+	// finalizedPosition is that of a proved state.
+	finalizedPosition types.Position
 	// isAcknowledged is true once a node has accepted the operation, and mayBeAccepted also after a lost response.
 	isAcknowledged, mayBeAccepted bool
 	// lastErr is the failure of the latest submission. refusal is set if a node then found the operation invalid.
@@ -28,7 +30,7 @@ type operationSender struct {
 // an error if a node finds the operation invalid, or if none can have accepted it.
 func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 	operation := s.file.Operation
-	head, err := GetManifest(ctx, s.pool, sdk.Head)
+	head, err := FetchUnprovedHead(ctx, s.pool, s.finalizedPosition)
 	if err != nil || transition.IsNonceUsed(&head.Core, operation) {
 		return err
 	}
@@ -104,5 +106,6 @@ func (s *operationSender) describeSubmission() string {
 }
 
 func (s *operationSender) wrapUndecidedError(cause error) error {
-	return fmt.Errorf("%s, and can take effect until slot %d: %w", s.describeSubmission(), s.file.Operation.ExpirySlot, cause)
+	return fmt.Errorf("%s, and can take effect until slot %d, so repeat it only from its file or with --nonce %d: %w",
+		s.describeSubmission(), s.file.Operation.ExpirySlot, s.file.Operation.Nonce, cause)
 }

@@ -1,13 +1,11 @@
 package governance
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk"
@@ -30,42 +28,14 @@ type Result struct {
 	OpenedAccounts []OpenedAccount `json:"opened_accounts,omitempty"`
 }
 
-// GetManifest returns a state without its validators and accounts, from the most finalized node that has it.
-func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.StateManifest, error) {
-	return sdk.CallMostFinalized(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
-}
-
-// WaitForState polls a state until isReached accepts it. It retries after failures of the nodes.
-func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached func(*types.StateCore) bool) (*types.StateCore, error) {
-	for {
-		manifest, err := GetManifest(ctx, pool, state)
-		if err == nil && isReached(&manifest.Core) {
-			return &manifest.Core, nil
-		}
-		if sdk.IsPermanent(err) {
-			return nil, err
-		}
-		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
-			return nil, errors.Join(sleepErr, err)
-		}
-	}
-}
-
 // Submit submits the operation to every node and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
 // Only the finalized chain decides a failure, except as in findOutcome and checkNonceGap. Calling it again for an operation that is not yet finalized is safe.
-// With sdk.Head, pool needs a verifier.
 func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
 	if err := file.CheckPossession(config); err != nil {
 		return Result{}, err
 	}
-	// An outdated node can include an operation whose nonce the finalized chain has used.
-	needsCurrentNode := tip == sdk.Head && !isRevokingKind(file.Operation.Kind)
-	callNode := sdk.CallMostFinalized[*types.StateManifest]
-	if needsCurrentNode {
-		callNode = CallCurrentNode
-	}
-	finalized, err := callNode(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, sdk.Finalized) })
+	finalized, err := fetchStartManifest(ctx, pool, tip == sdk.Head && !isRevokingKind(file.Operation.Kind))
 	if err != nil {
 		return Result{}, err
 	}
@@ -73,19 +43,15 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used or passed in the finalized state, by this operation or by another; "+
 			"this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
 	}
-	sender := operationSender{pool: pool, file: file}
+	sender := operationSender{pool: pool, file: file, finalizedPosition: finalized.Core.Position}
 	if err := sender.submitUnlessIncluded(ctx); err != nil {
 		return Result{}, err
 	}
-	search := chainSearch{operation: file.Operation, afterPosition: finalized.Core.Position, examined: map[types.Root]searchOutcome{}}
+	search := chainSearch{pool: pool, operation: file.Operation, afterPosition: finalized.Core.Position, afterHeight: finalized.Core.Height}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
-	findOutcome := func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) }
 	for lastSubmission := time.Now(); ; {
-		outcome, err := sdk.CallMostFinalized(ctx, pool, findOutcome)
-		if err == nil && outcome.isDecided && outcome.failure == nil && needsCurrentNode {
-			outcome, err = CallCurrentNode(ctx, pool, findOutcome)
-		}
-		if err == nil && outcome.isDecided && outcome.failure == nil && tip == sdk.Finalized {
+		outcome, err := search.findOutcome(ctx, tip)
+		if err == nil && outcome.isSuccess() && tip == sdk.Finalized {
 			outcome.result.OpenedAccounts, err = listOpenedAccounts(ctx, pool, file.Operation, outcome.result.BlockRoot, finalized)
 		}
 		if err == nil && outcome.isDecided {
@@ -111,6 +77,15 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	}
 }
 
+// fetchStartManifest fails without a current proof if that is required, since the wait for an inclusion would need one too.
+func fetchStartManifest(ctx context.Context, pool *sdk.Pool, requiresCurrentProof bool) (*types.StateManifest, error) {
+	if !requiresCurrentProof {
+		return FetchFinalizedManifest(ctx, pool)
+	}
+	manifest, _, err := FetchCurrentManifest(ctx, pool)
+	return manifest, explainOutdatedNodes(err)
+}
+
 // isRevokingKind reports whether an operation invalidates a credential or a key, which a member must be able to do in an outage.
 func isRevokingKind(kind uint8) bool {
 	return kind == types.KindRevokeCredential || kind == types.KindRotateAccountKey || kind == types.KindRotateMemberKey
@@ -122,109 +97,4 @@ func getRetryAdvice(kind uint8) string {
 		return "this one has not revoked the credential; revoke it again"
 	}
 	return "this one has not replaced the key; rotate it again to the same public key, because this one can still apply"
-}
-
-// chainSearch looks for the use of an operation's nonce in the blocks after afterPosition.
-type chainSearch struct {
-	operation     types.Operation
-	afterPosition types.Position
-	// examined has the use of the nonce, if any, on the chain of each earlier tip.
-	examined map[types.Root]searchOutcome
-}
-
-type searchOutcome struct {
-	isDecided bool
-	result    Result
-	failure   error
-	// hasOtherPayload is true if an operation with another effect has used the nonce.
-	hasOtherPayload bool
-}
-
-// findOutcome takes a success from the chain of tip, and a failure only from the finalized chain.
-// The exception is a revocation or key rotation that has lost its nonce at the head: it is urgent, and safe to repeat.
-func (s *chainSearch) findOutcome(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
-	outcome, err := s.examineChain(ctx, client, tip)
-	if outcome.failure != nil && tip != sdk.Finalized {
-		outcome, err = s.examineChain(ctx, client, sdk.Finalized)
-	}
-	if err != nil || outcome.isDecided || !isRevokingKind(s.operation.Kind) {
-		return outcome, err
-	}
-	outcome, err = s.examineChain(ctx, client, sdk.Head)
-	if !outcome.hasOtherPayload {
-		return searchOutcome{}, err
-	}
-	outcome.failure = fmt.Errorf("GOV-3: another operation has nonce=%d in an unfinalized block, so %s", s.operation.Nonce, getRetryAdvice(s.operation.Kind))
-	return outcome, nil
-}
-
-func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
-	tipHeader, err := client.GetHeader(ctx, tip)
-	if err != nil {
-		return searchOutcome{}, err
-	}
-	var outcome searchOutcome
-	for root := tipHeader.Root; tipHeader.Header.Position.IsAfter(s.afterPosition) && !outcome.isDecided; {
-		if cached, isCached := s.examined[root]; isCached {
-			outcome = cached
-			break
-		}
-		block, err := client.GetBlockByRoot(ctx, root)
-		if err != nil {
-			return searchOutcome{}, err
-		}
-		if !block.Header.Position.IsAfter(s.afterPosition) {
-			break
-		}
-		outcome, root = s.examineBlock(block), block.Header.ParentRoot
-	}
-	s.examined[tipHeader.Root] = outcome
-	// Only a slot's first block has operations, so that slot need not be closed.
-	if !outcome.isDecided && tipHeader.Header.Position.GetSlot() >= s.operation.ExpirySlot {
-		return searchOutcome{isDecided: true,
-			failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
-	}
-	return outcome, nil
-}
-
-func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
-	for _, signed := range block.Body.Operations {
-		included := signed.Operation
-		root := ssz.HashTreeRoot(included)
-		if block.Header.Position.IsSegment() && skipsNonce(included, s.operation) {
-			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf(
-				"GOV-3: another operation, %s, replaced the one that precedes nonce=%d in slot %d; create this one again",
-				root, s.operation.Nonce, block.Header.Position.GetSlot())}
-		}
-		if !hasSameNonce(included, s.operation) {
-			continue
-		}
-		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
-			return searchOutcome{isDecided: true, hasOtherPayload: true,
-				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.GetSlot())}
-		}
-		// Another draft of a revocation has the same effect, and cannot apply twice.
-		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
-			return searchOutcome{isDecided: true,
-				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; "+
-					"a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
-		}
-		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.GetSlot(), BlockRoot: block.Root()}}
-	}
-	return searchOutcome{}
-}
-
-// HasSameAuthority reports whether two operations take their nonces from one sequence.
-func HasSameAuthority(first, second types.Operation) bool {
-	return types.IsConsortiumKind(first.Kind) == types.IsConsortiumKind(second.Kind) && first.Member == second.Member
-}
-
-// hasSameNonce reports whether two operations use one nonce of one authority, so that a chain has at most one of them.
-func hasSameNonce(first, second types.Operation) bool {
-	return HasSameAuthority(first, second) && first.Nonce == second.Nonce
-}
-
-// skipsNonce reports whether included, in a version 3 block, takes its authority's nonce past that of waiting without using it.
-func skipsNonce(included, waiting types.Operation) bool {
-	return HasSameAuthority(included, waiting) && included.Nonce < waiting.Nonce && waiting.Nonce < included.GetNextNonce(types.Version3)
 }

@@ -123,11 +123,13 @@ func TestRefusedTokenEndsTheWait(t *testing.T) {
 	chain := newTestChain()
 	file := chain.newIssueFile(t)
 	synctest.Test(t, func(t *testing.T) {
+		isSubmitted := false
 		pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 			switch {
 			case request.Method == http.MethodPost:
+				isSubmitted = true
 				return newAcknowledgement(file), nil
-			case strings.Contains(request.URL.Path, "/headers/"): // Only the wait requests headers.
+			case isSubmitted:
 				return &http.Response{Request: request, StatusCode: http.StatusUnauthorized,
 					Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
 			}
@@ -242,7 +244,7 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 			_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
 			text := fmt.Sprint(err)
 			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout ||
-				strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
+				strings.Contains(text, "can take effect") != testCase.mayTakeEffect || !strings.Contains(text, "--nonce 0") {
 				t.Errorf("error=%v, expected %+v", err, testCase)
 			}
 		})

@@ -11,10 +11,13 @@ func (d *Directory) NewClient(node Node) (*sdk.Client, error) {
 	return sdk.NewClient(node.APIURL, options)
 }
 
-// NewPool returns a client that fails over between the nodes in the order of GetMemberNodes.
+// NewPool returns a verifying client that fails over between the nodes in the order of GetMemberNodes.
 func (d *Directory) NewPool(member uint64) (*sdk.Pool, error) {
 	options, err := sdk.ReadOptions(d.GetTokenPath(member), d.GetAuthorityPath())
 	if err != nil {
+		return nil, err
+	}
+	if options.Verifier, err = sdk.NewVerifier(d.Network); err != nil {
 		return nil, err
 	}
 	var urls []string
