@@ -138,12 +138,12 @@ func newMemberMoveNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		writtenPaths, err := directory.MoveNode(index, arguments[1])
+		publicKey, writtenPaths, err := directory.MoveNode(index, arguments[1])
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Node %d is now %s@%s. Copy these files to their hosts, and restart their processes one at a time:\n",
-			index, directory.Contribution.Nodes[index].PublicKey, directory.Contribution.Nodes[index].PeerAddress)
+			index, publicKey, directory.Contribution.Nodes[index].PeerAddress)
 		for _, writtenPath := range writtenPaths {
 			fmt.Fprintln(command.OutOrStdout(), " ", writtenPath)
 		}

@@ -124,7 +124,7 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 	return newFinding(check, Failure, issueAdvice, "%s: %v", credentialPath, lastErr)
 }
 
-// checkExpiryWithoutState cannot tell which line is by the member's current key, so it passes only if each does.
+// checkExpiryWithoutState cannot tell which line is by the member's current key, nor whether it is revoked, so it never passes.
 func (e fileExaminer) checkExpiryWithoutState(check string, credentials []types.SignedCredential) Finding {
 	var expiryTimes []time.Time
 	for _, signed := range credentials {
@@ -134,6 +134,9 @@ func (e fileExaminer) checkExpiryWithoutState(check string, credentials []types.
 	if latest := e.checkExpiry(check, renewalAdvice, slices.MaxFunc(expiryTimes, time.Time.Compare)); latest.Severity != finding.Severity {
 		finding = newFinding(check, Warning, "Renew it, unless it is by a retired member key; --node checks that.", "one of its %d lines %s",
 			len(credentials), finding.Message)
+	}
+	if finding.Severity == Passed {
+		finding.Severity, finding.Advice = Warning, "Pass --node with a ready node of this member. A revoked credential also keeps its own node from serving a state."
 	}
 	finding.Message += "; without a node's state, nothing else was checked"
 	return finding

@@ -44,6 +44,7 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 		signer.MetricsPort = server.Listener.Addr().(*net.TCPAddr).Port
 		findings := fileExaminer{network: directory.Network}.examineSigner(t.Context(), signer)
 		server.Close()
+		expected = strings.TrimSpace("signer credential:warning " + expected) // No state shows whether it is revoked.
 		if problems := strings.Join(listProblems(t, findings...), " "); problems != expected {
 			t.Errorf("health=%s: problems=%q, expected %q", body, problems, expected)
 		}
@@ -135,5 +136,14 @@ func TestSignerDataDirectoryHasADiskCheck(t *testing.T) {
 	index := slices.IndexFunc(findings, func(finding Finding) bool { return finding.Check == "disk" })
 	if index < 0 || !strings.HasSuffix(findings[index].Message, signer.DataDirectory) {
 		t.Errorf("findings=%v, expected a disk check of datadir=%s", findings, signer.DataDirectory)
+	}
+}
+
+// A node with TLS serves no state once its credential is revoked.
+func TestCredentialDoesNotPassWithoutAState(t *testing.T) {
+	directory := createDevnet(t)
+	findings := fileExaminer{network: directory.Network, now: time.Unix(0, 0)}.examineDirectory(t.Context(), directory.GetNodePath(0))
+	if problems := listProblems(t, findings...); !slices.Contains(problems, "node credential:warning") {
+		t.Errorf("problems=%q, expected a warning for the node credential", problems)
 	}
 }

@@ -110,7 +110,7 @@ func (c *configurator) updateSignerFile(result *ConfiguredNode, path string, exp
 		return fmt.Errorf("%s has group-id=%d, expected %d; correct it and restart the signer", path, *existing.GroupID, *expected.GroupID)
 	}
 	for _, node := range existing.Nodes {
-		if c.nodeKeys.retired[node.PublicKey] {
+		if c.isKeyRetired(node) {
 			result.addWarning("%s lists %s with the replaced or revoked public-key=%s. Correct it and restart the signer",
 				nodeconfig.SignerFileName, node, node.PublicKey)
 		}

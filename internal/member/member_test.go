@@ -215,11 +215,11 @@ func TestConfigureNeverListsAReplacedNodeKey(t *testing.T) {
 	expectRefusal()
 	expectWarnings(1)
 
-	// Only the contribution names a key. An existing signer.yaml needs none.
+	// Only the contribution names a key. An existing signer.yaml needs none, and still lists the revoked one.
 	requireNoError(t, os.Remove(keyPath))
 	requireNoError(t, os.Remove(credentialPath))
 	expectRefusal()
-	expectWarnings(0)
+	expectWarnings(1)
 
 	// The new key has moved to its host, and its credential has stayed.
 	newKey, err := GenerateKeyFile(keyPath)

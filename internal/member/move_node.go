@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/internal/durable"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func (s NodeSpec) formatAddresses() (peerAddress, directAddress string) {
@@ -19,25 +19,29 @@ func (s NodeSpec) formatAddresses() (peerAddress, directAddress string) {
 }
 
 // MoveNode gives the node at index the address HOST:PORT in its node.yaml, in every signer.yaml and in the contribution.
-// It returns the configuration files that it has written. After a failure it can be repeated.
-func (d *Directory) MoveNode(index uint64, address string) (writtenPaths []string, err error) {
+// It returns the node's current key, and the configuration files that it has written. After a failure it can be repeated.
+func (d *Directory) MoveNode(index uint64, address string) (publicKey types.EdKey, writtenPaths []string, err error) {
 	specs, err := d.listNodeSpecs()
 	if err != nil {
-		return nil, err
+		return publicKey, nil, err
 	}
 	if index >= uint64(len(specs)) {
-		return nil, fmt.Errorf("node=%d, expected the N of nodes/N, below %d", index, len(specs))
+		return publicKey, nil, fmt.Errorf("node=%d, expected the N of nodes/N, below %d", index, len(specs))
 	}
 	spec, err := ParseNodeSpec(specs[index].Client + "@" + address)
 	if err == nil {
 		err = checkPorts(slices.Delete(specs, int(index), int(index)+1), spec)
 	}
 	if err != nil {
-		return nil, err
+		return publicKey, nil, err
 	}
-	edits, err := d.listMoveEdits(int(index), spec)
+	// The contribution keeps a key that was replaced.
+	if publicKey, _, err = readCurrentKey(d.GetNodePath(int(index))); err != nil {
+		return publicKey, nil, fmt.Errorf("read the key of %s: %w", d.GetNodePath(int(index)), err)
+	}
+	edits, err := d.listMoveEdits(int(index), publicKey, spec)
 	if err != nil {
-		return nil, err
+		return publicKey, nil, err
 	}
 	err = d.updateContribution(func() error {
 		for _, edit := range edits {
@@ -50,7 +54,7 @@ func (d *Directory) MoveNode(index uint64, address string) (writtenPaths []strin
 		node.PeerAddress, node.DirectAddress = spec.formatAddresses()
 		return d.writeContribution()
 	})
-	return writtenPaths, err
+	return publicKey, writtenPaths, err
 }
 
 type fileEdit struct {
@@ -70,12 +74,8 @@ func newFileEdit(path string, values map[string]any) (fileEdit, error) {
 }
 
 // listMoveEdits writes nothing. It finds a signer's entry by the node's key, because its address may be a private one.
-func (d *Directory) listMoveEdits(index int, spec NodeSpec) (edits []fileEdit, err error) {
-	nodePath, publicKey := d.GetNodePath(index), d.Contribution.Nodes[index].PublicKey
-	if credentials, err := keys.ReadCredentialFile(filepath.Join(nodePath, nodeconfig.NodeCredentialFileName)); err == nil {
-		publicKey = credentials[len(credentials)-1].Credential.Subject // The contribution keeps a key that was replaced.
-	}
-	if path := filepath.Join(nodePath, nodeconfig.NodeFileName); hasContent(path) {
+func (d *Directory) listMoveEdits(index int, publicKey types.EdKey, spec NodeSpec) (edits []fileEdit, err error) {
+	if path := filepath.Join(d.GetNodePath(index), nodeconfig.NodeFileName); hasContent(path) {
 		edit, err := newFileEdit(path, map[string]any{
 			"listen-address": nodeconfig.ChooseListenAddress(spec.Host), "advertise-address": spec.Host,
 			"port": spec.PeerPort, "direct-port": spec.PeerPort + 1, "http-port": spec.PeerPort + 2,

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -34,6 +36,15 @@ type nodeKeys struct {
 	unknownKeyErr error
 	// uncheckedKeyErr is set if the state is too old to show whether a key is revoked.
 	uncheckedKeyErr error
+}
+
+// isKeyRetired reports whether an entry of a signer's file has a key that is revoked, or that its node no longer has.
+func (c *configurator) isKeyRetired(entry signerconfig.Node) bool {
+	serial := credentialrules.GetKeySerial(c.issuer.Member, entry.PublicKey, c.issuer.GenesisRoot)
+	return c.nodeKeys.retired[entry.PublicKey] || credentialrules.IsSerialRevoked(c.issuer.Member, serial, c.Head) ||
+		slices.ContainsFunc(c.nodeKeys.candidates, func(node nodeconfig.Candidate) bool {
+			return node.Address == entry.Address && node.PublicKey != types.EdKey{} && node.PublicKey != entry.PublicKey
+		})
 }
 
 // readNodeKeys takes no key from the contribution, which keeps a compromised key after it was replaced.
@@ -63,25 +74,31 @@ func (d *Directory) readNodeKeys(issuer credential.Issuer, options ConfigureOpti
 	return result, nil
 }
 
-// readNodePublicKey uses the key file, or else the credential's subject. It also returns the key
-// with errNodeKeyRevoked and errNodeKeyUnchecked.
-func readNodePublicKey(nodePath string, issuer credential.Issuer, options ConfigureOptions) (publicKey types.EdKey, err error) {
-	credentialPath := filepath.Join(nodePath, nodeconfig.NodeCredentialFileName)
-	credentials, err := keys.ReadCredentialFile(credentialPath)
+// readCurrentKey uses the key file, or else the credential's subject.
+func readCurrentKey(nodePath string) (publicKey types.EdKey, hasCredential bool, err error) {
+	credentials, err := keys.ReadCredentialFile(filepath.Join(nodePath, nodeconfig.NodeCredentialFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return publicKey, err
+		return publicKey, false, err
 	}
 	key, err := keys.ReadEd25519File(filepath.Join(nodePath, nodeconfig.NodeKeyFileName))
 	switch {
 	case err == nil:
-		publicKey = keys.GetPublicKey(key)
+		return keys.GetPublicKey(key), len(credentials) > 0, nil
 	case !errors.Is(err, fs.ErrNotExist):
-		return publicKey, err
+		return publicKey, false, err
 	case len(credentials) == 0:
-		return publicKey, errNodeKeyMissing
-	default:
-		publicKey = credentials[len(credentials)-1].Credential.Subject
+		return publicKey, false, errNodeKeyMissing
 	}
+	return credentials[len(credentials)-1].Credential.Subject, true, nil
+}
+
+// readNodePublicKey also returns the key with errNodeKeyRevoked and errNodeKeyUnchecked.
+func readNodePublicKey(nodePath string, issuer credential.Issuer, options ConfigureOptions) (types.EdKey, error) {
+	publicKey, hasCredential, err := readCurrentKey(nodePath)
+	if err != nil {
+		return publicKey, err
+	}
+	credentialPath := filepath.Join(nodePath, nodeconfig.NodeCredentialFileName)
 	err = issuer.CheckKey(credentialPath, publicKey, options.Head)
 	if errors.Is(err, credential.ErrKeyRevoked) {
 		return publicKey, errNodeKeyRevoked
@@ -89,7 +106,7 @@ func readNodePublicKey(nodePath string, issuer credential.Issuer, options Config
 	if mayHaveBeenRevoked(credentialPath, nodeconfig.NodeFileName, issuer, options.Head) {
 		return publicKey, errCredentialDeleted
 	}
-	if err == nil && options.MayLackRevocations && len(credentials) > 0 {
+	if err == nil && options.MayLackRevocations && hasCredential {
 		return publicKey, errNodeKeyUnchecked
 	}
 	return publicKey, err

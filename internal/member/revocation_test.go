@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -134,5 +135,42 @@ func TestConfigureChecksAMovedSigner(t *testing.T) {
 	}
 	if isPresent(filepath.Join(nodePath, nodeconfig.SignerFileName)) {
 		t.Errorf("%s has signer.yaml, expected none", nodePath)
+	}
+}
+
+// replaceNodeKey gives the node at index a new key and credential, and returns that key.
+func replaceNodeKey(t *testing.T, directory *Directory, index int, options ConfigureOptions) types.EdKey {
+	t.Helper()
+	keyPath := filepath.Join(directory.GetNodePath(index), nodeconfig.NodeKeyFileName)
+	requireNoError(t, os.Remove(keyPath))
+	requireNoError(t, os.Remove(filepath.Join(directory.GetNodePath(index), nodeconfig.NodeCredentialFileName)))
+	key, err := GenerateKeyFile(keyPath)
+	requireNoError(t, err)
+	_, err = directory.Configure(options)
+	requireNoError(t, err)
+	return keys.GetPublicKey(key)
+}
+
+func TestConfigureNamesEachReplacedNodeKey(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		alder := createMember(t, "alder", "heron")
+		network, core := assembleNetwork(t, alder)
+		options, signerPath := newConfigureOptions(network, core, 0), filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)
+		_, err := alder.Configure(options)
+		requireNoError(t, err)
+		requireNoError(t, os.Remove(signerPath))
+		secondKey := replaceNodeKey(t, alder, 0, options)
+		replaceNodeKey(t, alder, 0, options)
+		if isRevoked { // The entry has a private address, which no node of the directory has.
+			core.Revocations = []types.Revocation{{Serial: credentialrules.GetKeySerial(0, secondKey, network.GenesisRoot)}}
+			content, err := os.ReadFile(signerPath)
+			requireNoError(t, err)
+			requireNoError(t, os.WriteFile(signerPath, []byte(strings.ReplaceAll(string(content), "alder.example", "private.example")), 0o600))
+		}
+		configuration, err := alder.Configure(options)
+		requireNoError(t, err)
+		if warnings := strings.Join(configuration.Nodes[0].Warnings, "\n"); !strings.Contains(warnings, secondKey.String()) {
+			t.Errorf("is_revoked=%t: warnings=%q, expected public-key=%s", isRevoked, warnings, secondKey)
+		}
 	}
 }
