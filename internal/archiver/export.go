@@ -42,45 +42,6 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// Status describes an archive.
-type Status struct {
-	FileCount int    `json:"file_count"`
-	ByteCount uint64 `json:"byte_count"`
-	// End follows the last file.
-	End          types.Position  `json:"end"`
-	Gaps         []archive.Range `json:"gaps"`
-	DamagedFiles []string        `json:"damaged_files"`
-}
-
-// newStatus describes an archive that should have every block in from..last.
-func newStatus(manifest *archive.Manifest, from, last types.Position) Status {
-	status := Status{FileCount: len(manifest.Files), End: manifest.GetEnd(), DamagedFiles: []string{}}
-	status.Gaps = append([]archive.Range{}, manifest.ListGaps(from, last)...)
-	for _, entry := range manifest.Files {
-		status.ByteCount += entry.Size
-		if entry.IsDamaged {
-			status.DamagedFiles = append(status.DamagedFiles, entry.Range.GetFileName())
-		}
-	}
-	return status
-}
-
-// GetLastSlot returns the slot of the last block.
-func (s Status) GetLastSlot() uint64 { return archive.Range{End: s.End}.GetLast().GetSlot() }
-
-// ErrIncomplete reports an archive with a gap or a damaged file.
-var ErrIncomplete = errors.New("the archive is incomplete")
-
-// CheckComplete returns ErrIncomplete with the gaps and the damaged files, if there are any.
-func (s Status) CheckComplete() error {
-	if len(s.Gaps)+len(s.DamagedFiles) == 0 {
-		return nil
-	}
-	const maxListedCount = 10
-	return fmt.Errorf("%w: it has %d gaps %v and %d missing or damaged files %v; export with a --node that has those blocks, or with another member's --archive",
-		ErrIncomplete, len(s.Gaps), s.Gaps[:min(len(s.Gaps), maxListedCount)], len(s.DamagedFiles), s.DamagedFiles[:min(len(s.DamagedFiles), maxListedCount)])
-}
-
 // Exporter appends finalized blocks to an archive, fills its gaps and replaces its damaged files. Only GetStatus is safe for concurrent use.
 type Exporter struct {
 	options   Options
@@ -92,6 +53,8 @@ type Exporter struct {
 	// groups are those of the finalized state at groupsPosition.
 	groups         []types.Group
 	groupsPosition types.Position
+	// retainedDueTime is that of the next exportRetainedBlocks, and zero outside FollowChain.
+	retainedDueTime time.Time
 }
 
 // Open creates or resumes the archive. The caller closes it.
@@ -179,6 +142,7 @@ func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
 		if !entry.IsDamaged || e.directory.checkFile(entry) { // An operator may have put a copy there.
 			continue
 		}
+		e.exportRetainedBlocks(ctx)
 		_, err := e.exportFile(ctx, entry.Range, entry.Range.GetLast(), true)
 		if err == nil {
 			e.options.Logger.Info("replaced a missing or damaged file", "file", entry.Range.GetFileName())
@@ -187,9 +151,10 @@ func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
 			return failure
 		}
 	}
-	for fileCount := -1; fileCount != len(manifest.Files); { // A new file can prove the blocks before it.
-		fileCount = len(manifest.Files)
-		for _, gap := range manifest.ListGaps(e.from, types.Position{}) {
+	listGaps := func() []archive.Range { return manifest.ListGaps(e.from, types.Position{}) }
+	for attempted := []archive.Range(nil); !slices.Equal(attempted, listGaps()); { // A new file can prove the blocks before it.
+		attempted = listGaps()
+		for _, gap := range attempted {
 			if failure = selectFailure(failure, e.fillGap(ctx, gap)); errors.Is(failure, errWrite) || ctx.Err() != nil {
 				return failure
 			}
@@ -232,7 +197,14 @@ func (e *Exporter) restoreHandoffs(ctx context.Context, last types.Position) err
 // exportRange writes files for what the sources serve of r, until it has passed the position last, and returns why it has left out blocks.
 // It continues after them, because waiting would let the nodes prune later blocks too.
 func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.Position) (failure error) {
-	for !r.IsEmpty() && !r.From.IsAfter(last) {
+	for {
+		e.exportRetainedBlocks(ctx)
+		if next, exists := e.directory.manifest.FindNextRange(r.From); exists {
+			r.End = types.MinPosition(r.End, next.From)
+		}
+		if r.IsEmpty() || r.From.IsAfter(last) {
+			return failure
+		}
 		target := types.MinPosition(e.getFileTarget(r.From), last)
 		end, err := e.exportFile(ctx, r, target, false)
 		if err == nil {
@@ -256,7 +228,6 @@ func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.
 		}
 		r.From = end
 	}
-	return failure
 }
 
 // findNextStart returns the next position to try after no file could start at r.From. Its headers are unproved,
@@ -291,45 +262,6 @@ func (e *Exporter) findNextStart(ctx context.Context, history sdk.History, r arc
 func (e *Exporter) getFileTarget(from types.Position) types.Position {
 	slot := from.GetSlot()
 	return types.NewPlainPosition(slot - slot%e.options.FileSlots + e.options.FileSlots)
-}
-
-// FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
-func (e *Exporter) FollowChain(ctx context.Context) {
-	slotDuration := time.Duration(e.options.Chain.Config.SlotDurationMs) * time.Millisecond
-	for isPending := true; ctx.Err() == nil; {
-		finalized, err := e.findFinalizedPosition(ctx)
-		slot := finalized.GetSlot()
-		if err == nil && (isPending || !finalized.IsBefore(e.getFileTarget(e.getNextPosition()))) {
-			err = e.ExportUntil(ctx, types.NewPlainPosition(slot-slot%e.options.FileSlots))
-			e.reportStatus()
-			e.directory.scrubFiles(ctx, followScrubBytes)
-			isPending = err != nil
-		}
-		if err != nil && ctx.Err() == nil {
-			e.options.Logger.Warn("retrying the export", "error", err)
-		}
-		_ = sdk.Sleep(ctx, max(slotDuration, sdk.PollInterval, sdk.GetRetryAfter(err))) // The loop tests ctx.
-	}
-}
-
-// findFinalizedPosition asks several nodes, because one that is stuck behind gives no error.
-func (e *Exporter) findFinalizedPosition(ctx context.Context) (types.Position, error) {
-	sample, err := e.options.Nodes.SampleFinality(ctx)
-	if err != nil {
-		return types.Position{}, err
-	}
-	finalized, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.BlockHeader, error) {
-		return e.verifier.GetFinalizedHeader(ctx, client)
-	})
-	return types.MaxPosition(finalized.Position, sample.HighestPosition), err
-}
-
-func (e *Exporter) reportStatus() {
-	status := e.GetStatus()
-	e.options.Logger.Info("exported", "slot", status.GetLastSlot(), "files", status.FileCount, "bytes", status.ByteCount)
-	if err := status.CheckComplete(); err != nil {
-		e.options.Logger.Error("history is missing", "error", err)
-	}
 }
 
 // exportFile writes the file of the blocks from r.From to the first finality proof at or after target, and returns its end.

@@ -402,3 +402,26 @@ func TestVerifyNeedsAProofOfTheEndOfTheLastRange(t *testing.T) {
 		t.Errorf("verification=%+v, expected a failure of the file that lacks the end of its range", result)
 	}
 }
+
+func TestFollowStoresNewBlocksDuringASlowRepair(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	other := &fixture{Network: f.Network, t: t, path: filepath.Join(t.TempDir(), "other")}
+	f.advanceSlots(39)
+	f.requireExport(other.path)
+	for index := range 9 {
+		other.rewriteFile(index, forgeries["changed amount"])
+	}
+	f.pruneBefore(36)
+	synctest.Test(t, func(t *testing.T) {
+		f.t, f.refusalDelay = t, 300*time.Millisecond
+		exporter, err := f.openExporter(f.path, other.path)
+		f.requireNoError(err)
+		defer exporter.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*fileSlots*time.Second)
+		defer cancel()
+		exporter.FollowChain(ctx)
+		if status := exporter.GetStatus(); status.GetLastSlot() < 36 {
+			t.Errorf("status=%+v after the time of three files, expected the blocks that the node keeps", status)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/archiver"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -29,6 +30,8 @@ type fixture struct {
 	sent []types.Transfer
 	// staleNode, unless nil, is the first node of each pool.
 	staleNode *fixture
+	// refusalDelay precedes each answer that history is pruned.
+	refusalDelay time.Duration
 }
 
 const (
@@ -99,6 +102,9 @@ func (f *fixture) newPool(locations ...string) *sdk.Pool {
 	}
 	transport := sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 		response, err := f.routeRequest(request)
+		if err == nil && response.StatusCode == http.StatusGone {
+			time.Sleep(f.refusalDelay)
+		}
 		if err == nil && response.StatusCode == http.StatusGone && strings.Contains(request.URL.Path, "/0x") && !strings.Contains(request.URL.Path, "/transfers/") {
 			// A real node does not know the root of a pruned block.
 			err = response.Body.Close()
