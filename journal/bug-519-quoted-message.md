@@ -17,3 +17,5 @@ The checks for a test, a copy or an advice remain, and no option overrides them.
 **Tests.** `TestUnknownEnvelopeElementNeedsOption` and the others in `pacs_envelope_test.go` fail on 4fd8e116. `TestImportPaysOnceAfterRemedy` pays through the option.
 
 **Limit.** The fields of `AppHdr` follow head.001. Those of the other envelopes were not checked against the schemes' schemas, so an ordinary order may need the option. Free-text fields, signatures and `Rltd` are not interpreted.
+
+**After 0.4.0.** The fields that name a service are now interpreted ([1240](bug-1240-pilot-service-paid.md)). The rest of the limit stands. `--envelope-element NAME` must accept any value, because an id or a time differs in each message, and the reader cannot tell such an element from a status.

@@ -9,3 +9,5 @@ Found by an independent test of the bank's side (model-labelled). In Los Angeles
 **Alternative.** Requiring the option for every time limit would also cover a host whose `TZ` is not the zone of its dates. It would refuse every message with a limit, and `TZ` already decides what "today" is.
 
 **Tests.** `TestDeadlineFollowsSettlementTimeZone` fails on 4fd8e116. `TestImportPaysOnceAfterRemedy` pays through the option. On a devnet, a message that 4fd8e116 had paid, and whose deadline is now computed otherwise, was reported as settled with and without the option.
+
+**After 0.4.0.** The option is also required if the offset of `CreDtTm` puts the limit on another day, as +09:00 does for 23:00:00Z. That only refuses, and infers nothing. `TestTimeLimitNeedsZoneIfCreationTimeHasAnother` fails on fc491c25. If every time is written in UTC, a sender with UTC dates and one with Tokyo's dates write the same bytes for deadlines a day apart. Then only the option or `TZ` can tell.

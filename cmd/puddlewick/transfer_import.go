@@ -97,6 +97,7 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		options.GetFinalizedTime = func() time.Time { return c.readFinalizedTime(command.Context()) }
 		if info, err := os.Stat(arguments[0]); err == nil && info.Size() >= minLargeFileBytes {
 			setGCPercent(largeFileGCPercent)
 		}
@@ -116,6 +117,17 @@ func newTransferImportCommand() *cobra.Command {
 		return flags.runBatch(command, c, box, paymentbatch.New(file, c.network.Config, time.Now()), *isDryRun)
 	}
 	return command
+}
+
+// readFinalizedTime returns the time of the latest block that a node proves, or zero. An import may queue payments while no node answers.
+func (c *connection) readFinalizedTime(ctx context.Context) time.Time {
+	nodes, _, err := c.openVerifyingPool(0)
+	if err != nil {
+		return time.Time{} // Opening the outbox reports it.
+	}
+	defer nodes.Close()
+	sample, _ := nodes.SampleFinality(ctx) // It fails only if ctx has ended, which also ends the import.
+	return paymentbatch.GetFinalizedTime(c.network.Config, sample.HighestPosition.GetSlot())
 }
 
 func addMappingFlag(command *cobra.Command) *string {

@@ -92,6 +92,9 @@ func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {
 		EnvelopeElements: slices.Concat(g.EnvelopeElements, p.query["envelope_element"]),
 	}
 	options.SettlementTimeZone = g.SettlementTimeZone
+	options.GetFinalizedTime = func() time.Time {
+		return paymentbatch.GetFinalizedTime(g.Config, g.Outbox.GetStatistics().FinalizedSlot)
+	}
 	if p.query.Has("settlement_time_zone") {
 		zone, err := paymentfile.LoadSettlementZone(p.query.Get("settlement_time_zone"))
 		p.recordError(err)

@@ -198,7 +198,7 @@ func (r route) checkParameters(request *http.Request) error {
 		if !slices.Contains(r.parameters, name) {
 			return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "query parameter=%.40q, expected one of %q", name, r.parameters)
 		}
-		if len(values) > 1 && name != "ignore_column" && name != "clearing_system" {
+		if len(values) > 1 && !slices.Contains(repeatableParameters, name) {
 			return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "query parameter %s is repeated, expected it once", name)
 		}
 	}

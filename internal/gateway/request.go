@@ -23,6 +23,9 @@ var stageByWait = map[gatewayapi.Wait]outbox.Stage{
 	gatewayapi.WaitFinalized:    outbox.StageFinalized,
 }
 
+// repeatableParameters are the query parameters that gateway.openapi.yaml declares as arrays.
+var repeatableParameters = []string{"ignore_column", "clearing_system", "envelope_element"}
+
 // parameters parses a request's path and query, and keeps the first error.
 type parameters struct {
 	request *http.Request

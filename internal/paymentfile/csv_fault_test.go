@@ -20,8 +20,9 @@ type exportedValue struct {
 
 var (
 	exportedAccounts = []exportedValue{{"1", 1}, {"12", 12}, {"345", 345}, {"1,200", 1200}, {"12,34,567", 1234567}}
-	exportedTexts    = []exportedValue{{"", 0}, {"", 0}, {"Bob", 0}, {"4711", 0}, {"50.00", 0}, {"Flat 3,4", 0}, {"Flat 3,4,5", 0}, {"Rent,May", 0}, {"A,12.50", 0}}
-	exportedValues   = map[string][]exportedValue{
+	exportedTexts    = []exportedValue{{"", 0}, {"", 0}, {"Bob", 0}, {"4711", 0},
+		{"50.00", 0}, {"Flat 3,4", 0}, {"Flat 3,4,5", 0}, {"Rent,May", 0}, {"A,12.50", 0}}
+	exportedValues = map[string][]exportedValue{
 		"uetr": {{firstUETR, 0}}, "identifier": {{"CCCCDEFF", 0}}, "sender": exportedAccounts, "recipient": exportedAccounts, "account": exportedAccounts,
 		"amount": {{"4", 400}, {"12.50", 1250}, {"12,50", 1250}, {"1,234.50", 123450}, {"1,234,567.00", 123456700}, {"1,234.50 USD", -1}, {"12,00 USD", -1},
 			{"USD 12.50", -1}, {"950,00-", -1}, {"-100.50", -1}, {"(4)", -1}, {"1,234.5600000001", -1}, {"12,5600000001", -1}, {"12,50 \x80", -1},
@@ -71,7 +72,8 @@ func TestFaultyRowIsRefusedOrReadAsMeant(t *testing.T) {
 	random, options := rand.New(rand.NewPCG(1249, 1)), newOptions(t)
 	paidCount, mappedCount, failureCount := 0, 0, 0
 	for range 60_000 {
-		text, meanings := exportFaultyTable(random, []string{"uetr", "sender", "recipient", "amount"}, []string{"name", "note", "invoice", "currency", "value_date", "status"})
+		text, meanings := exportFaultyTable(random, []string{"uetr", "sender", "recipient", "amount"},
+			[]string{"name", "note", "invoice", "currency", "value_date", "status"})
 		expected := oracleTerms{uint64(meanings["sender"]), uint64(meanings["recipient"]), uint64(meanings["amount"])}
 		for _, options := range []Options{options, withExpectedTotal(options, FormatAmount(expected.amount, 2))} {
 			if terms, _, isPaid := readOnlyRow(text, options); isPaid && terms != expected {
@@ -115,7 +117,8 @@ func TestRefuseSplitValueThatCouldNotBePaid(t *testing.T) {
 // A spreadsheet writes every cell, quotes only where it must, and may omit the last line end.
 func TestSpreadsheetRowsNeedNoTotal(t *testing.T) {
 	random := rand.New(rand.NewPCG(1250, 1))
-	texts := []string{"", "Bob", "Smith, John", "Rent; May", "Invoice 4711", "INV-4711", "#4711", "2027/001", "2026-02-01", "12 High Street", "3 chairs", `27" monitor`, "a\nb"}
+	texts := []string{"", "Bob", "Smith, John", "Rent; May", "Invoice 4711", "INV-4711", "#4711", "2027/001", "2026-02-01",
+		"12 High Street", "3 chairs", `27" monitor`, "a\nb"}
 	valuesByColumn := map[string][]string{
 		"sender": {"1", "AAAADEFF"}, "recipient": {"0", "345"}, "amount": {"12.50", "1,234.50", "100.00"}, "currency": {"EUR", ""}, "status": {""},
 		"name": texts, "note": texts, "invoice": texts,

@@ -47,7 +47,8 @@ type secondReading struct {
 }
 
 func (r secondReading) Error() string {
-	message := fmt.Sprintf("ambiguous: %s may be %.80q if a value has an unquoted delimiter and a last cell is omitted; write every cell, in quotes", r.column, r.text)
+	message := fmt.Sprintf("ambiguous: %s may be %.80q if a value has an unquoted delimiter and a last cell is omitted; write every cell, in quotes",
+		r.column, r.text)
 	if r.difference != 0 {
 		message += ", or confirm the amounts with --expected-total or a Total line"
 	}
@@ -65,7 +66,9 @@ type rowRule struct {
 // newRowRule takes the roles of rows.columnNames, without the last one, format_version.
 func newRowRule(rows *table, extraColumns []extraColumn, options Options, namedRoles ...columnRole) *rowRule {
 	r := &rowRule{rows: rows, options: options, roles: make([]columnRole, len(rows.header))}
-	roleByKind := map[columnKind]columnRole{columnUnknown: roleFlag, columnCurrency: roleCurrencyOrDate, columnDate: roleCurrencyOrDate, columnRowNumber: roleRowNumber}
+	roleByKind := map[columnKind]columnRole{
+		columnUnknown: roleFlag, columnCurrency: roleCurrencyOrDate, columnDate: roleCurrencyOrDate, columnRowNumber: roleRowNumber,
+	}
 	for _, column := range extraColumns {
 		r.roles[column.index] = roleByKind[column.kind]
 	}
@@ -103,7 +106,8 @@ func (r *rowRule) checkShortRow() error {
 			isMisplaced = slices.ContainsFunc(parts, func(part string) bool { return r.hasSyntax(nextRole, trimCell(part), false) })
 		}
 		if isMisplaced {
-			return fmt.Errorf("ambiguous: cell count=%d, expected %d, because column %.80q may be the one that is missing; write every cell, also an empty one, and check the row's quotes",
+			return fmt.Errorf("ambiguous: cell count=%d, expected %d, because column %.80q may be the one that is missing; "+
+				"write every cell, also an empty one, and check the row's quotes",
 				len(rows.record), len(rows.header), rows.header[index])
 		}
 	}

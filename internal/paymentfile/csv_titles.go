@@ -18,8 +18,9 @@ var (
 	labelNoisePattern       = regexp.MustCompile(`\(.*\)|[^\pL]`)
 
 	// These match a lowercase label without labelNoisePattern.
-	getTotalLabelPattern  = compileLazyPattern(`^(grand|batch|file|payments?|control|ctrl)?(totals?|sum|summe|amount)(amount|sum|value)?$|^gesamt(betrag|summe)$`)
-	getCountLabelPattern  = compileLazyPattern(`^(total)?((number|no|nb)of)?(payment|transaction|transfer|tx|row|record|item)(s|s?count)$|^(total)?count$|^anzahl$`)
+	getTotalLabelPattern = compileLazyPattern(`^(grand|batch|file|payments?|control|ctrl)?(totals?|sum|summe|amount)(amount|sum|value)?$|^gesamt(betrag|summe)$`)
+	getCountLabelPattern = compileLazyPattern(
+		`^(total)?((number|no|nb)of)?(payment|transaction|transfer|tx|row|record|item)(s|s?count)$|^(total)?count$|^anzahl$`)
 	getStatusLabelPattern = compileLazyPattern(`^(batch|file|run|payment|approval)?(status|state)$|^((on)?hold|approved|cancell?ed)$`)
 )
 
@@ -103,7 +104,8 @@ func (b *fileBuilder) checkTitles(rows *table) (hasTotal bool, restriction error
 			err = b.options.checkDateCell(field.value)
 		}
 		if err != nil && restriction == nil {
-			restriction = fmt.Errorf("%.80[1]q on line %[2]d, above the header: %[3]w; if it does not affect the payments, pass --ignore-column %.80[1]q", field.label, field.line, err)
+			restriction = fmt.Errorf("%.80[1]q on line %[2]d, above the header: %[3]w; if it does not affect the payments, pass --ignore-column %.80[1]q",
+				field.label, field.line, err)
 		}
 	}
 	return hasTotal, restriction

@@ -67,7 +67,11 @@ func (o Options) checkDateCell(cell string) error {
 
 // checkSettlementDate requires today's date, because a transfer settles at once.
 func (o Options) checkSettlementDate(name, date string) error {
-	switch today := o.Now.Format(time.DateOnly); {
+	today := o.Now.Format(time.DateOnly)
+	if o.GetFinalizedTime != nil { // The clock may be slow.
+		today = max(today, o.GetFinalizedTime().In(o.Now.Location()).Format(time.DateOnly))
+	}
+	switch {
 	case o.zoneError != nil:
 		return o.zoneError
 	case date > today && !o.AllowFutureDates:

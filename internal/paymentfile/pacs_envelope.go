@@ -35,10 +35,14 @@ func (e *unknownEnvelope) Error() string {
 }
 
 // isOtherMessage reports whether an element outside the payment message is more than an envelope.
-func isOtherMessage(name xml.Name) bool {
+func (r *pacsReader) isOtherMessage(name xml.Name) bool {
 	if slices.Contains(otherMessageElements, name.Local) {
 		return true
 	}
+	if r.checkedNamespaces[name.Space] {
+		return false
+	}
+	r.checkedNamespaces[name.Space] = true // Another message's ends the reading.
 	match := getMessageNamespacePattern().FindStringSubmatch(name.Space)
 	if match == nil {
 		return false
@@ -54,7 +58,7 @@ func (r *pacsReader) readEnvelope(start xml.StartElement, parent *envelopeSchema
 	if slices.Contains([]string{"FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"}, name) { // The last is pacs.009.001.02.
 		return r.readMessage(start, parent)
 	}
-	if isOtherMessage(start.Name) {
+	if r.isOtherMessage(start.Name) {
 		// Another message in the same envelope, such as a cancellation, must not be dropped.
 		return fmt.Errorf("element %.80s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", name, start.Name.Space)
 	}
@@ -103,6 +107,7 @@ func (s *envelopeSchema) findChild(name xml.Name) *envelopeSchema {
 
 // checkEnvelopeValue checks the text of an element, whose schema is nil if it is unknown. No option overrides the error.
 func (r *pacsReader) checkEnvelopeValue(name, value string, schema *envelopeSchema) error {
+	r.builder.file.EnvelopeError = cmp.Or(r.builder.file.EnvelopeError, checkNetworkService(name, value))
 	if check := getMarkerCheck(name); check != nil {
 		return check(r, &xmlElement{name: name, text: value})
 	}
@@ -148,7 +153,7 @@ func (r *pacsReader) checkMessageAttributes(elements ...*xmlElement) {
 // requireNamedElement restricts every payment unless --envelope-element has name, or name=value.
 func (r *pacsReader) requireNamedElement(name, value string) {
 	named := r.builder.options.EnvelopeElements
-	if slices.Contains(named, name) || slices.Contains(named, name+"="+value) {
+	if r.builder.options.IsReceived || slices.Contains(named, name) || slices.Contains(named, name+"="+value) {
 		return
 	}
 	unknown, name := &r.unknownEnvelope, fmt.Sprintf("%.80s", name)

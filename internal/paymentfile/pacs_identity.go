@@ -3,8 +3,10 @@ package paymentfile
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/google/uuid"
 
@@ -50,6 +52,22 @@ func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) 
 	fields := []string{"puddlewick/1/uetr", sender, date, messageID, details.InstructionID, details.EndToEndID, details.TransactionID}
 	// ISO 20022 accepts only the version bits of a random UUID.
 	return UETR(uuid.NewHash(sha256.New(), uuid.Nil, []byte(strings.Join(fields, "\x00")), 4)), nil
+}
+
+// checkDeclaredEncoding returns the Payment.Restriction of ids that are UTF-8 although the declaration names another encoding, as
+// after an editor has saved the file. They are still decoded as declared, because such a file may have been paid under that UETR.
+func (s *xmlScanner) checkDeclaredEncoding(messageID string, details *Details) error {
+	if s.declaredEncoding == nil {
+		return nil
+	}
+	for _, id := range [...]string{messageID, details.InstructionID, details.EndToEndID, details.TransactionID} {
+		// Encoding fails for the replacement of a byte that the declared encoding lacks.
+		if written, err := s.declaredEncoding.NewEncoder().String(id); err != nil || written != id && utf8.ValidString(written) {
+			return fmt.Errorf("id=%q is not written in the encoding that the XML declaration names, which would change a derived UETR; "+
+				"import the original file, or declare UTF-8", id)
+		}
+	}
+	return nil
 }
 
 // getSenderIdentifier returns the first identifier of the sender, whatever --parties and --mapping say.

@@ -65,6 +65,17 @@ func checkBusinessService(_ *pacsReader, element *xmlElement) error {
 	return checkServiceName("BizSvc", element.text)
 }
 
+// checkNetworkService returns File.EnvelopeError for an element that names a test service. SWIFT's pilot and test bed services end in !p or !x and a variant.
+func checkNetworkService(name, text string) error {
+	if !slices.Contains([]string{"Service", "SvcName", "SrvcId", "SrvcID", "RequestSubtype", "BizSvc"}, name) {
+		return nil
+	}
+	if lowercase := strings.ToLower(text); strings.Contains(lowercase, "!p") || strings.Contains(lowercase, "!x") {
+		return fmt.Errorf("%s=%.40q marks a test service, expected a live one", name, text)
+	}
+	return checkServiceName(name, text)
+}
+
 // checkServiceName refuses a free-form code with a word that marks an advice or a test.
 func checkServiceName(name, text string) error {
 	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) }) {
@@ -80,10 +91,9 @@ func (r *pacsReader) readProcessingDate(element *xmlElement) error {
 	if element.text == "" {
 		return nil
 	}
-	options := r.builder.options
-	date, err := parseISODate(element.name, options.getLocalDate(element.text))
+	date, err := parseISODate(element.name, r.builder.options.getLocalDate(element.text))
 	if err == nil {
-		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, options.checkSettlementDate(element.name, date))
+		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, r.checkDate(element.name, date))
 	}
 	return err
 }

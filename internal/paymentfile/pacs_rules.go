@@ -10,7 +10,6 @@ import (
 // knownChildren lists the elements whose effect on settlement has been examined. Any other is
 // refused, since a later version of a schema may add a condition, as XpryDtTm did.
 var knownChildren = map[string][]string{
-	"GrpHdr":     strings.Fields("MsgId CreDtTm XpryDtTm BtchBookg NbOfTxs CtrlSum TtlIntrBkSttlmAmt IntrBkSttlmDt SttlmInf PmtTpInf InstgAgt InstdAgt"),
 	"SttlmInf":   {"SttlmMtd", "ClrSys"}, // The others name accounts and agents that settle elsewhere.
 	"ClrSys":     {"Cd", "Prtry"},
 	"PmtTpInf":   {"InstrPrty", "ClrChanl", "SvcLvl", "LclInstrm", "CtgyPurp"},
@@ -22,10 +21,13 @@ var knownChildren = map[string][]string{
 		UltmtDbtr InitgPty Dbtr DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct Cdtr CdtrAcct UltmtCdtr
 		InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg Tax RltdRmtInf RmtInf
 		UndrlygAllcn UndrlygCstmrCdtTrf UndrlygFICdtTrf SplmtryData`),
+	"TxInf": strings.Fields(`RtrId OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR OrgnlClrSysRef OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt
+		PmtTpInf RtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq RtrdInstdAmt XchgRate AgrdRate CompstnAmt ChrgBr ChrgsInf
+		ClrSysRef InstgAgt InstdAgt RtrChain RtrRsnInf OrgnlTxRef SplmtryData`),
 }
 
 // checkInstruction refuses a group header or a transaction that is not an order to settle here.
-func checkInstruction(query *xmlQuery, element *xmlElement) error {
+func checkInstruction(query *xmlQuery, element *xmlElement, known []string) error {
 	if settlement := query.getElement(element, "SttlmInf"); settlement != nil {
 		if method := query.getText(settlement, "SttlmMtd"); method != "CLRG" {
 			return fmt.Errorf("SttlmMtd=%.20q, expected CLRG: with COVE, INDA and INGA the money moves elsewhere", method)
@@ -43,7 +45,7 @@ func checkInstruction(query *xmlQuery, element *xmlElement) error {
 			}
 		}
 	}
-	return checkChildren(element)
+	return checkChildren(element, known)
 }
 
 // checkRouting returns the Payment.Restriction of a group header or a transaction that names a clearing system or
@@ -57,7 +59,7 @@ func (o Options) checkRouting(query *xmlQuery, element *xmlElement) error {
 
 // checkClearingCodes checks the text of element, which may be nil, and of its descendants.
 func (o Options) checkClearingCodes(name string, element *xmlElement) (restriction error) {
-	if element == nil {
+	if element == nil || o.IsReceived {
 		return nil
 	}
 	isRouted := slices.ContainsFunc(o.ClearingSystems, func(code string) bool { return strings.EqualFold(code, element.text) })
@@ -71,8 +73,7 @@ func (o Options) checkClearingCodes(name string, element *xmlElement) (restricti
 	return restriction
 }
 
-func checkChildren(element *xmlElement) error {
-	known := knownChildren[element.name]
+func checkChildren(element *xmlElement, known []string) error {
 	if known == nil {
 		return nil
 	}
@@ -80,7 +81,7 @@ func checkChildren(element *xmlElement) error {
 		if !slices.Contains(known, child.name) {
 			return fmt.Errorf("element %s/%.80s is not supported, and may decide whether, when or where to settle", element.name, child.name)
 		}
-		if err := checkChildren(child); err != nil {
+		if err := checkChildren(child, knownChildren[child.name]); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 		return result, err
 	}
 	if result.date != "" {
-		result.restriction = options.checkSettlementDate("IntrBkSttlmDt", result.date)
+		result.restriction = r.checkDate("IntrBkSttlmDt", result.date)
 	}
 	var limits []*xmlElement
 	if request := query.getElement(transaction, "SttlmTmReq"); request != nil {
@@ -42,7 +42,7 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 		if element.name != "XpryDtTm" {
 			written := limit
 			limit, err = options.moveToSettlementDate(element, written, date)
-			if options.SettlementTimeZone == nil && (!limit.Equal(written) || result.date == "" && !r.isCreationDateCertain(date, written)) {
+			if options.SettlementTimeZone == nil && (!limit.Equal(written) || !r.isDateCertain(date, result.date != "", written)) {
 				err = describeValue(element.name, element.text, errZoneRequired)
 			}
 			result.restriction = cmp.Or(options.zoneError, result.restriction, err)
@@ -79,11 +79,15 @@ func (o Options) moveToSettlementDate(element *xmlElement, limit time.Time, date
 	return instants[0], nil
 }
 
-// isCreationDateCertain reports whether CreDtTm is on date both as written and in the offset of limit.
-func (r *pacsReader) isCreationDateCertain(date string, limit time.Time) bool {
+// isDateCertain reports whether the offset of CreDtTm, which may be the sender's zone, also puts limit on date. Without
+// a settlement date, CreDtTm must be on date both as written and in the offset of limit.
+func (r *pacsReader) isDateCertain(date string, isSettlementDate bool, limit time.Time) bool {
 	creation, isInstant := parseInstant(r.builder.file.CreationTime)
+	if _, offsetSeconds := creation.Zone(); offsetSeconds != 0 && limit.In(time.FixedZone("", offsetSeconds)).Format(time.DateOnly) != date {
+		return false
+	}
 	_, offsetSeconds := limit.Zone()
-	return !isInstant || r.getCreationDate() == date && creation.In(time.FixedZone("", offsetSeconds)).Format(time.DateOnly) == date
+	return isSettlementDate || !isInstant || r.getCreationDate() == date && creation.In(time.FixedZone("", offsetSeconds)).Format(time.DateOnly) == date
 }
 
 func (r *pacsReader) readSettlementDate(query *xmlQuery, transaction *xmlElement) (settlementDate string, err error) {

@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -64,7 +64,7 @@ type File struct {
 	Payments          []Payment
 	PaymentCount      int    // The length of Payments, which a caller may free.
 	Total             uint64 // Sum of the amounts, in minor units.
-	// EnvelopeError, unless nil, is why the file may be a report that only quotes the message. It also restricts every payment.
+	// EnvelopeError, unless nil, is why the file may be a test, or a report that only quotes the message. It also restricts every payment.
 	EnvelopeError error
 }
 
@@ -84,10 +84,12 @@ type Options struct {
 	// SettlementTimeZone is --settlement-time-zone. Without it, dates are in the zone of Now, and a time that depends on the zone is refused.
 	SettlementTimeZone *time.Location
 	Now                time.Time // Its date is the valid settlement date. The default is the local time.
+	// GetFinalizedTime, unless nil, returns the time of the latest finalized block, or zero. Today is never before its day. It is called at most once.
+	GetFinalizedTime func() time.Time
+	// IsReceived is set for another bank's message, whose envelope and clearing system only that bank can judge.
+	IsReceived bool
 	// zoneError is why the local time is unknown. It restricts each payment that has a date or a time.
 	zoneError error
-	// inspectTransaction, unless nil, gets each pacs transaction with its group header, and returns a further error of it.
-	inspectTransaction func(transaction, header *xmlElement, settlementDate string) error
 }
 
 func (o Options) validateOptions() error {
@@ -107,39 +109,21 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
-	return readText(openText(input, MaxFileBytes), options)
-}
-
-func readText(text *bufio.Reader, options Options) (*File, error) {
-	if options.SettlementTimeZone != nil {
-		options.Now = cmp.Or(options.Now, time.Now()).In(options.SettlementTimeZone)
-	} else if options.Now.IsZero() {
-		zone, err := LoadLocalZone()
-		options.Now, options.zoneError = time.Now().In(cmp.Or(zone, time.UTC)), err
-	}
+	text := openText(input, MaxFileBytes)
 	prefix, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("read file: %w", err)
 	}
-	builder := &fileBuilder{options: options, lineByUETR: map[UETR]int{}}
+	builder := newFileBuilder(options)
 	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
-		err = readPacs(text, builder)
+		err = (&pacsReader{xmlScanner: newXMLScanner(text), builder: builder, kind: creditTransferKind, checkDate: builder.options.checkSettlementDate}).readInput()
 	} else {
 		err = readPaymentCSV(text, builder)
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case len(builder.errors) > 0:
-		slices.SortStableFunc(builder.errors, func(a, b LineError) int { return cmp.Compare(a.Line, b.Line) })
-		return nil, builder.errors
-	case len(builder.file.Payments) == 0:
-		return nil, errors.New("the file has no payments, expected at least one")
-	}
-	if err := builder.checkExpectedTotals(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return new(builder.file), nil // The copy does not retain lineByUETR.
+	return builder.finishFile()
 }
 
 // fileBuilder applies the checks that all input formats share.
@@ -150,6 +134,33 @@ type fileBuilder struct {
 	lineByUETR map[UETR]int
 	// lastRestriction is shared by consecutive payments with the same one, such as all rows of an old file.
 	lastRestriction error
+}
+
+func newFileBuilder(options Options) *fileBuilder {
+	if options.SettlementTimeZone != nil {
+		options.Now = cmp.Or(options.Now, time.Now()).In(options.SettlementTimeZone)
+	} else if options.Now.IsZero() {
+		zone, err := LoadLocalZone()
+		options.Now, options.zoneError = time.Now().In(cmp.Or(zone, time.UTC)), err
+	}
+	if options.GetFinalizedTime != nil {
+		options.GetFinalizedTime = sync.OnceValue(options.GetFinalizedTime)
+	}
+	return &fileBuilder{options: options, lineByUETR: map[UETR]int{}}
+}
+
+func (b *fileBuilder) finishFile() (*File, error) {
+	if len(b.errors) > 0 {
+		slices.SortStableFunc(b.errors, func(first, second LineError) int { return cmp.Compare(first.Line, second.Line) })
+		return nil, b.errors
+	}
+	if len(b.file.Payments) == 0 {
+		return nil, errors.New("the file has no payments, expected at least one")
+	}
+	if err := b.checkExpectedTotals(); err != nil {
+		return nil, err
+	}
+	return new(b.file), nil // The copy does not retain lineByUETR.
 }
 
 // addPayment records the errors of the payment's fields or, if all are nil, the payment.

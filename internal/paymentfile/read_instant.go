@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -21,8 +22,16 @@ type InstantMessage struct {
 	File
 	// StartedAt is AccptncDtTm, or CreDtTm of a return. The payment's timeout runs from it.
 	StartedAt time.Time
-	// OriginalUETR is OrgnlUETR of a return, or zero.
-	OriginalUETR UETR
+	// Original is empty unless the message is a return.
+	Original OriginalPayment
+}
+
+// OriginalPayment is what a return says about the payment that it returns. A field is zero if the return omits its element.
+type OriginalPayment struct {
+	UETR   UETR   // OrgnlUETR
+	Amount uint64 // OrgnlIntrBkSttlmAmt
+	// Sender and Recipient are the accounts of the return's InstdAgt and InstgAgt in the mapping.
+	Sender, Recipient *uint64
 }
 
 // openMessage requires UTF-8, because the other bank gets the message in a JSON string.
@@ -44,24 +53,72 @@ func ReadInstantPayment(message string, options Options) (*InstantMessage, error
 	if err != nil {
 		return nil, err
 	}
-	var result InstantMessage
-	var dateRestriction error
-	options.SettlementTimeZone, options.AllowFutureDates, options.AllowPastDates = time.UTC, true, true
-	options.inspectTransaction = func(transaction, header *xmlElement, settlementDate string) (err error) {
-		result.StartedAt, err = readStartTime(transaction, "AccptncDtTm")
-		dateRestriction = checkInstantDate(settlementDate, result.StartedAt)
-		return cmp.Or(err, refuseTimeLimits(transaction, header))
+	reader := newInstantReader(newXMLScanner(text), creditTransferKind, options)
+	if err := reader.readInput(); err != nil {
+		return nil, err
 	}
-	file, err := readText(text, options)
+	if format := reader.builder.file.Format; !strings.HasPrefix(format, string(TypePayment)) && len(reader.builder.errors) == 0 {
+		return nil, fmt.Errorf("the message is a %s, expected a pacs.008", format)
+	}
+	return reader.finishInstantMessage()
+}
+
+// ReadReturn is ReadInstantPayment for a bare pacs.004, whose time runs from CreDtTm. Its payment has neither a UETR
+// nor accounts: the original's give those. A caller that pays must also compare InstantMessage.Original with that payment.
+func ReadReturn(message string, options Options) (*InstantMessage, error) {
+	parsed, err := readDocument(message, TypeReturn)
 	if err != nil {
 		return nil, err
 	}
-	if !strings.HasPrefix(file.Format, "pacs.008") || file.PaymentCount != 1 {
-		return nil, fmt.Errorf("the message is a %s with %d transactions, expected a pacs.008 with one", file.Format, file.PaymentCount)
+	reader := newInstantReader(parsed.scanner, returnKind, options)
+	reader.builder.file.Format = parsed.name
+	reader.checkAttributes("Document", parsed.element.attributes, false)
+	reader.checkAttributes(parsed.root.name, parsed.root.attributes, true)
+	parts := parsed.root.children
+	headerIndex := slices.IndexFunc(parts, func(part *xmlElement) bool { return part.name == "GrpHdr" })
+	if headerIndex < 0 {
+		return nil, errors.New("the PmtRtr has no GrpHdr, expected one")
 	}
-	file.Payments[0].Restriction = cmp.Or(file.Payments[0].Restriction, dateRestriction)
-	result.File = *file
-	return &result, CheckISOAmount(file.Total, options.Currency)
+	parts[0], parts[headerIndex] = parts[headerIndex], parts[0]
+	for _, element := range parts {
+		if err := reader.addMessagePart(element); err != nil {
+			return nil, LineError{element.line, err}
+		}
+	}
+	reader.finishMessage()
+	return reader.finishInstantMessage()
+}
+
+func newInstantReader(scanner *xmlScanner, kind messageKind, options Options) *pacsReader {
+	options.SettlementTimeZone, scanner.isSequential = time.UTC, true
+	reader := &pacsReader{xmlScanner: scanner, builder: newFileBuilder(options), kind: kind, instant: &InstantMessage{}}
+	reader.checkDate = func(name, date string) error { // The start time may follow the date.
+		reader.dates = append(reader.dates, [2]string{name, date})
+		return nil
+	}
+	return reader
+}
+
+// readInstantTiming sets the start time.
+func (r *pacsReader) readInstantTiming(transaction *xmlElement) (err error) {
+	if r.kind.transactionName == returnKind.transactionName {
+		r.instant.StartedAt, err = readStartTime(r.header, "CreDtTm")
+	} else {
+		r.instant.StartedAt, err = readStartTime(transaction, "AccptncDtTm")
+	}
+	return cmp.Or(err, refuseTimeLimits(transaction, r.header))
+}
+
+func (r *pacsReader) finishInstantMessage() (*InstantMessage, error) {
+	file, err := r.builder.finishFile()
+	if err != nil {
+		return nil, err
+	}
+	for _, date := range r.dates {
+		file.Payments[0].Restriction = cmp.Or(file.Payments[0].Restriction, checkInstantDate(date[0], date[1], r.instant.StartedAt))
+	}
+	r.instant.File = *file
+	return r.instant, CheckISOAmount(file.Total, r.builder.options.Currency)
 }
 
 func readStartTime(parent *xmlElement, name string) (time.Time, error) {
@@ -84,11 +141,11 @@ func refuseTimeLimits(transaction, header *xmlElement) error {
 }
 
 // checkInstantDate allows for every time zone, and for a payment that starts just before midnight.
-func checkInstantDate(settlementDate string, startedAt time.Time) error {
+func checkInstantDate(name, date string, startedAt time.Time) error {
 	const day = 24 * time.Hour
 	first, last := startedAt.UTC().Add(-day).Format(time.DateOnly), startedAt.UTC().Add(day).Format(time.DateOnly)
-	if settlementDate != "" && (settlementDate < first || settlementDate > last) {
-		return fmt.Errorf("IntrBkSttlmDt=%s, expected %s to %s: an instant payment settles at once", settlementDate, first, last)
+	if date < first || date > last {
+		return fmt.Errorf("%s=%s, expected %s to %s: an instant payment settles at once", name, date, first, last)
 	}
 	return nil
 }

@@ -1,17 +1,15 @@
 package paymentfile
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
-
-	"puddlewick.example/puddlewick/sdk"
 )
 
 const isoNamespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
@@ -19,15 +17,25 @@ const isoNamespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
 // transactionBatchBytes of XML are validated on another goroutine while the next are decoded.
 const transactionBatchBytes = 256 << 10
 
+// maxHeaderBytes bounds the names and texts of a group header, which is consulted for each transaction. It usually has fewer than 1,000.
+const maxHeaderBytes = 12 << 10
+
 var (
 	pacsNamespacePattern = regexp.MustCompile(`^` + isoNamespacePrefix + `(pacs\.00[89]\.001\.[0-9]{2})$`)
 	errErrorLimit        = errors.New("error limit reached")
 )
 
-// pacsReader reads one pacs.008 or pacs.009 message, bare or in an envelope.
+// pacsReader reads one message of its kind, bare or in an envelope.
 type pacsReader struct {
 	*xmlScanner
-	builder          *fileBuilder
+	builder *fileBuilder
+	kind    messageKind
+	// checkDate returns the restriction of a settlement or processing date.
+	checkDate func(name, date string) error
+	// instant is nil for a file. Otherwise there is one transaction, and dates has the names and values that checkDate was given.
+	instant *InstantMessage
+	dates   [][2]string
+
 	header           *xmlElement // GrpHdr; nil until it is read.
 	transactionCount uint64
 	// envelopeRestriction applies to every payment. The application header may follow the message.
@@ -38,55 +46,89 @@ type pacsReader struct {
 	batchOffset int64
 	validator   sync.WaitGroup
 
-	unknownEnvelope unknownEnvelope
+	unknownEnvelope   unknownEnvelope
+	checkedNamespaces map[string]bool // Those that isOtherMessage has examined.
 }
 
-func readPacs(text *bufio.Reader, builder *fileBuilder) error {
-	reader := &pacsReader{xmlScanner: newXMLScanner(text), builder: builder}
-	err := reader.readChildren(nil, func(start xml.StartElement) error { return reader.readEnvelope(start, getRootSchema()) })
-	reader.finishValidation()
+// readInput reads a credit transfer. It leaves most errors in the builder.
+func (r *pacsReader) readInput() error {
+	r.checkedNamespaces = map[string]bool{}
+	err := r.readChildren(nil, func(start xml.StartElement) error { return r.readEnvelope(start, getRootSchema()) })
+	r.finishValidation()
 	switch {
 	case errors.Is(err, errErrorLimit):
 	case err != nil:
-		builder.errors.addError(reader.getLine(), err)
-	case reader.header == nil:
+		r.builder.errors.addError(r.getLine(), err)
+	case r.header == nil:
 		return errors.New("the XML has no FIToFICstmrCdtTrf or FICdtTrf with a GrpHdr, expected pacs.008 or pacs.009")
 	default:
-		reader.checkTotals("TtlIntrBkSttlmAmt")
+		r.finishMessage()
 	}
-	if len(reader.unknownEnvelope.names) > 0 && builder.file.EnvelopeError == nil {
-		builder.file.EnvelopeError = new(reader.unknownEnvelope) // The copy does not retain reader.
+	return nil
+}
+
+func (r *pacsReader) finishMessage() {
+	r.finishValidation()
+	r.checkTotals()
+	file := &r.builder.file
+	if len(r.unknownEnvelope.names) > 0 && file.EnvelopeError == nil {
+		file.EnvelopeError = new(r.unknownEnvelope) // The copy does not retain r.
 	}
-	for index := range builder.file.Payments {
-		payment := &builder.file.Payments[index]
-		payment.Restriction = cmp.Or(payment.Restriction, reader.envelopeRestriction, builder.file.EnvelopeError)
+	for index := range file.Payments {
+		payment := &file.Payments[index]
+		payment.Restriction = cmp.Or(payment.Restriction, r.envelopeRestriction, file.EnvelopeError)
 	}
+}
+
+// refuseContent returns cause, or makes it the restriction of every payment.
+func (r *pacsReader) refuseContent(cause error) error {
+	if !r.kind.isOnlyRestricted {
+		return cause
+	}
+	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, cause)
 	return nil
 }
 
 func (r *pacsReader) readMessagePart(start xml.StartElement) error {
 	element, err := r.readElement(start)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case element.name == "GrpHdr" && r.header == nil:
+	}
+	if element.name == "GrpHdr" && r.header == nil {
 		// A scheme may declare the message element in its own namespace, so the header's counts.
 		match := pacsNamespacePattern.FindStringSubmatch(start.Name.Space)
 		if match == nil {
 			return fmt.Errorf("namespace=%.80q, expected %spacs.008.001.NN or pacs.009.001.NN", start.Name.Space, isoNamespacePrefix)
 		}
-		r.header, r.builder.file.Format = element, match[1]
+		r.builder.file.Format = match[1]
+	}
+	return r.addMessagePart(element)
+}
+
+// addMessagePart takes a child of the message's root. An error ends the reading.
+func (r *pacsReader) addMessagePart(element *xmlElement) error {
+	switch {
+	case element.name == "GrpHdr" && r.header == nil:
+		if len(appendCanonicalForm(nil, element)) > maxHeaderBytes {
+			return fmt.Errorf("size of GrpHdr exceeds the limit of %d bytes", maxHeaderBytes)
+		}
+		r.header = element
 		r.builder.errors.addError(element.line, r.readGroupHeader())
 		r.checkMessageAttributes(element)
-	case element.name == "CdtTrfTxInf" && r.header != nil:
+	case element.name == r.kind.transactionName && r.header != nil:
+		if r.instant != nil {
+			if r.validator.Wait(); len(r.batch) > 0 || r.transactionCount > 0 {
+				return fmt.Errorf("duplicate element %s, expected one transaction", element.name)
+			}
+		}
 		transactions := append([]*xmlElement{element}, r.readFollowingTransactions()...)
 		r.checkMessageAttributes(transactions...)
 		r.batch = append(r.batch, transactions...)
 		if r.getOffset()-r.batchOffset >= transactionBatchBytes {
 			return r.startValidation()
 		}
-	case element.name != "SplmtryData":
-		return fmt.Errorf("element=%.80q, expected one GrpHdr and then CdtTrfTxInf elements", element.name)
+	case !slices.Contains(r.kind.otherParts, element.name):
+		return r.refuseContent(fmt.Errorf("element=%.80q, expected one GrpHdr and then %s elements", element.name, r.kind.transactionName))
 	}
 	return nil
 }
@@ -99,18 +141,22 @@ func (r *pacsReader) startValidation() error {
 	}
 	batch := r.batch
 	r.batch, r.batchOffset = nil, r.getOffset()
-	r.validator.Go(func() {
-		for _, transaction := range batch {
-			r.transactionCount++
-			r.addTransaction(transaction)
-		}
-	})
+	r.validator.Go(func() { r.addTransactions(batch) })
 	return nil
 }
 
 func (r *pacsReader) finishValidation() {
-	_ = r.startValidation() // The builder has the errors.
 	r.validator.Wait()
+	r.addTransactions(r.batch)
+	r.batch, r.batchOffset = nil, r.getOffset()
+}
+
+func (r *pacsReader) addTransactions(transactions []*xmlElement) {
+	for _, transaction := range transactions {
+		if r.transactionCount++; !r.builder.errors.isFull() {
+			r.addTransaction(transaction)
+		}
+	}
 }
 
 func (r *pacsReader) readGroupHeader() error {
@@ -121,9 +167,9 @@ func (r *pacsReader) readGroupHeader() error {
 	if err != nil && file.CreationTime != "" {
 		return describeValue("CreDtTm", file.CreationTime, errors.New("expected YYYY-MM-DDThh:mm:ss"))
 	}
-	err = checkInstruction(query, r.header)
+	err = r.refuseContent(checkInstruction(query, r.header, r.kind.headerChildren))
 	if query.getElement(r.header, "SttlmInf") == nil {
-		r.envelopeRestriction = errors.New("GrpHdr has no SttlmInf, expected one with SttlmMtd=CLRG")
+		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, errors.New("GrpHdr has no SttlmInf, expected one with SttlmMtd=CLRG"))
 	}
 	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, r.builder.options.checkRouting(query, r.header))
 	return cmp.Or(query.err, err)
@@ -131,35 +177,20 @@ func (r *pacsReader) readGroupHeader() error {
 
 func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	query, options := &xmlQuery{}, r.builder.options
-	instructionError := checkInstruction(query, transaction)
+	instructionError := r.refuseContent(checkInstruction(query, transaction, knownChildren[transaction.name]))
 	timing, timingError := r.readTiming(query, transaction)
-	ids := query.getElement(transaction, "PmtId")
-	details := &Details{
-		InstructionID:           query.getIdentifier(ids, "InstrId"),
-		EndToEndID:              query.getIdentifier(ids, "EndToEndId"),
-		TransactionID:           query.getIdentifier(ids, "TxId"),
-		ClearingSystemReference: query.getIdentifier(ids, "ClrSysRef"),
-		DeadlineMs:              timing.deadlineMs,
-		Digest:                  computeDigest(transaction, timing.date),
-	}
-	payment := Payment{Line: transaction.line, Restriction: cmp.Or(timing.restriction, options.checkRouting(query, transaction)), details: details}
-	payment.Restriction = cmp.Or(payment.Restriction, options.checkStructure(query, transaction, r.header))
-	for _, role := range []partyRole{senderRole, recipientRole} {
-		payment.Restriction = cmp.Or(payment.Restriction, checkGroupAgent(query, role, transaction, r.header, options))
-	}
-	var uetrError, amountError, senderError, recipientError error
-	if element := query.getElement(ids, "UETR"); element != nil {
-		payment.UETR, uetrError = sdk.ParseUETR(element.text)
-	} else {
-		sender := getSenderIdentifier(query, transaction, r.header)
-		payment.UETR, uetrError = deriveUETR(sender, cmp.Or(timing.date, r.getCreationDate()), r.builder.file.MessageID, details)
-	}
-	payment.Amount, amountError = r.parseMoney("IntrBkSttlmAmt", query.getElement(transaction, "IntrBkSttlmAmt"))
-	payment.Sender, senderError = resolveParty(query, senderRole, transaction, r.header, options)
-	payment.Recipient, recipientError = resolveParty(query, recipientRole, transaction, r.header, options)
-	fieldErrors := []error{query.err, instructionError, uetrError, senderError, recipientError, amountError, timingError}
-	if options.inspectTransaction != nil {
-		fieldErrors = append(fieldErrors, options.inspectTransaction(transaction, r.header, timing.date))
+	payment := Payment{Line: transaction.line, details: &Details{DeadlineMs: timing.deadlineMs, Digest: computeDigest(transaction, timing.date)}}
+	identityErrors := r.kind.readIdentity(r, query, transaction, timing.date, &payment)
+	payment.Restriction = cmp.Or(
+		timing.restriction, options.checkRouting(query, transaction), options.checkStructure(query, transaction, r.header),
+		checkGroupAgent(query, senderRole, transaction, r.header, options), checkGroupAgent(query, recipientRole, transaction, r.header, options),
+		r.checkDeclaredEncoding(r.builder.file.MessageID, payment.details),
+	)
+	var amountError error
+	payment.Amount, amountError = r.parseMoney(r.kind.amountName, query.getElement(transaction, r.kind.amountName))
+	fieldErrors := slices.Concat([]error{query.err, instructionError}, identityErrors, []error{amountError, timingError})
+	if r.instant != nil {
+		fieldErrors = append(fieldErrors, r.readInstantTiming(transaction))
 	}
 	for index, err := range fieldErrors {
 		if err != nil {
@@ -189,8 +220,8 @@ func (r *pacsReader) parseNumber(element *xmlElement) (uint64, error) {
 }
 
 // checkTotals checks the transaction count and the control sums.
-func (r *pacsReader) checkTotals(totalName string) {
-	query, builder := &xmlQuery{}, r.builder
+func (r *pacsReader) checkTotals() {
+	query, builder, totalName := &xmlQuery{}, r.builder, r.kind.totalName
 	for _, name := range []string{"CtrlSum", totalName} {
 		element := query.getElement(r.header, name)
 		if element == nil {

@@ -21,6 +21,9 @@ const resultsMessageName = "pacs.002.001.10"
 // absentIdentifier is the ISO 20022 convention for a mandatory id without a value.
 const absentIdentifier = "NOTPROVIDED"
 
+// getDateTimePattern matches those of the times of parseISODateTime that are an xs:dateTime.
+var getDateTimePattern = compileLazyPattern(`^[1-9]\d{3}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[-+]((0\d|1[0-3]):[0-5]\d|14:00))?$`)
+
 // WriteResultsPacs002 writes a pacs.002.001.10 status report. original is the
 // file that the results answer, or nil. It iterates more than once.
 func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHeader, original *File, results iter.Seq[Result]) error {
@@ -33,7 +36,9 @@ func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHead
 		w.writeGroup("OrgnlGrpInfAndSts", func() {
 			w.writeIdentifier("OrgnlMsgId", cmp.Or(original.MessageID, absentIdentifier))
 			w.writeIdentifier("OrgnlMsgNmId", cmp.Or(original.Format, absentIdentifier))
-			w.writeText("OrgnlCreDtTm", original.CreationTime)
+			if getDateTimePattern().MatchString(original.CreationTime) { // The reader also accepts 9:00:00,5.
+				w.writeText("OrgnlCreDtTm", original.CreationTime)
+			}
 			if original.PaymentCount > 0 {
 				w.writeText("OrgnlNbOfTxs", strconv.Itoa(original.PaymentCount))
 			}

@@ -32,6 +32,12 @@ func (s *xmlScanner) readFollowingTransactions() (transactions []*xmlElement) {
 	}
 	s.input.remainingBytes = maxElementBytes  // The lookahead is not part of the previous element.
 	text, _ := s.buffer.Peek(s.buffer.Size()) // The input repeats its error for s.decoder.
+	if s.namespaceByPrefix == nil {
+		s.namespaceByPrefix = map[string]string{}
+		for _, declaration := range s.declarations {
+			s.namespaceByPrefix[declaration.Name.Local] = declaration.Value
+		}
+	}
 	var fragments []*xmlFragment
 	var decoders sync.WaitGroup
 	lineOffset := s.getLine() - 1
@@ -41,7 +47,10 @@ func (s *xmlScanner) readFollowingTransactions() (transactions []*xmlElement) {
 			break
 		}
 		fragment := &xmlFragment{text: text[:minFragmentBytes+match[1]]}
-		scanner := &xmlScanner{input: &boundedReader{}, decoder: xml.NewDecoder(bytes.NewReader(fragment.text)), depth: s.depth, lineOffset: lineOffset}
+		scanner := &xmlScanner{
+			input: &boundedReader{}, decoder: xml.NewDecoder(bytes.NewReader(fragment.text)), depth: s.depth, lineOffset: lineOffset,
+			namespaceByPrefix: s.namespaceByPrefix,
+		}
 		decoders.Go(func() { fragment.transactions = scanner.readOnlyTransactions() })
 		fragments, text = append(fragments, fragment), text[len(fragment.text):]
 		lineOffset += fragment.countLines()

@@ -10,7 +10,8 @@ import (
 	"io"
 	"strings"
 
-	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
 )
 
 // maxElementCount bounds the tree of one transaction, which usually has fewer than 200 elements.
@@ -18,6 +19,12 @@ const maxElementCount = 100_000
 
 // maxElementBytes bounds one transaction, and any text outside the transactions, which the decoder buffers whole.
 const maxElementBytes = 16 << 20
+
+// maxNamespaceBytes bounds a text that is declared once, and examined for many elements.
+const maxNamespaceBytes = 256
+
+// maxConversionCount bounds the declarations that each add a conversion of the remaining input. An envelope may repeat that of its message.
+const maxConversionCount = 4
 
 // xmlElement is the tree of a group header or of one transaction. Unlike
 // xml.Unmarshal, in which the last occurrence wins, it preserves duplicates.
@@ -45,6 +52,14 @@ type xmlScanner struct {
 	byteOffset int64
 	// isSequential disables readFollowingTransactions.
 	isSequential bool
+	// declaredEncoding is nil for UTF-8 and UTF-16.
+	declaredEncoding encoding.Encoding
+	conversionCount  int
+	// declarations are the xmlns:prefix attributes of the open elements, and declarationCounts has their count outside each depth.
+	declarations      []xml.Attr
+	declarationCounts [MaxXMLDepth + 1]int
+	// namespaceByPrefix has the declarations around the transactions, which the decoder of a fragment has not seen.
+	namespaceByPrefix map[string]string
 }
 
 func newXMLScanner(text *bufio.Reader) *xmlScanner {
@@ -59,8 +74,18 @@ func newXMLScanner(text *bufio.Reader) *xmlScanner {
 		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
 			return input, nil // openText has decoded it.
 		}
+		if s.conversionCount++; s.conversionCount > maxConversionCount {
+			return nil, fmt.Errorf("more than %d XML declarations name an encoding, expected one at the start", maxConversionCount)
+		}
 		s.isSequential = true // The conversion reads ahead.
-		return charset.NewReaderLabel(label, input)
+		declared, err := htmlindex.Get(label)
+		if err != nil {
+			return nil, err
+		}
+		if s.elementCount == 0 { // Afterwards a validator may be reading the field.
+			s.declaredEncoding = declared
+		}
+		return declared.NewDecoder().Reader(input), nil
 	}
 	return s
 }
@@ -92,10 +117,15 @@ func (s *xmlScanner) readChildren(text *[]byte, readChild func(xml.StartElement)
 			if s.depth > MaxXMLDepth {
 				return fmt.Errorf("nesting depth exceeds the limit of %d", MaxXMLDepth)
 			}
+			s.declarationCounts[s.depth] = len(s.declarations)
+			if err := s.addDeclarations(token.Attr); err != nil {
+				return err
+			}
 			if err := readChild(token); err != nil {
 				return err
 			}
 		case xml.EndElement:
+			s.declarations = s.declarations[:s.declarationCounts[s.depth]]
 			s.depth--
 			return nil
 		case xml.CharData:
@@ -106,6 +136,21 @@ func (s *xmlScanner) readChildren(text *[]byte, readChild func(xml.StartElement)
 			return errors.New("a DOCTYPE declaration is not permitted in an ISO 20022 message")
 		}
 	}
+}
+
+// addDeclarations also resolves the prefixes that the decoder of a fragment has left in attributes.
+func (s *xmlScanner) addDeclarations(attributes []xml.Attr) error {
+	for index, attribute := range attributes {
+		if (attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns") && len(attribute.Value) > maxNamespaceBytes {
+			return fmt.Errorf("namespace=%.80q exceeds the limit of %d bytes", attribute.Value, maxNamespaceBytes)
+		}
+		if attribute.Name.Space == "xmlns" {
+			s.declarations = append(s.declarations, attribute)
+		} else if namespace, exists := s.namespaceByPrefix[attribute.Name.Space]; exists {
+			attributes[index].Name.Space = namespace
+		}
+	}
+	return nil
 }
 
 // readElement consumes the element that start opens and returns its tree.

@@ -38,6 +38,9 @@ func (s *Service) receiveOrder(ctx context.Context, caller peer.Caller, item gat
 		return answer{Refusal: refused}, err
 	}
 	o, err := s.readItem(item, paymentfile.PartiesAgents)
+	if err == nil {
+		err = s.checkMessage(ctx, o)
+	}
 	if err != nil {
 		return refuseInvalid(err)
 	}

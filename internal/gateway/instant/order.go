@@ -59,7 +59,7 @@ func (s *Service) newReturnOrder(text string, message *paymentfile.InstantMessag
 }
 
 func (s *Service) getReadOptions(parties paymentfile.Parties) paymentfile.Options {
-	return paymentfile.Options{Currency: s.Currency, Mapping: s.Mapping, Parties: parties}
+	return paymentfile.Options{Currency: s.Currency, Mapping: s.Mapping, Parties: parties, IsReceived: true}
 }
 
 // readItem derives the order of item's message, and fails unless that has item's id and terms. With

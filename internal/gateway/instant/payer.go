@@ -28,6 +28,7 @@ type MessageOptions struct{ EnvelopeElements, ClearingSystems []string }
 func (s *Service) getPayerOptions(conventions MessageOptions) paymentfile.Options {
 	options := s.getReadOptions(paymentfile.PartiesAgents)
 	options.EnvelopeElements, options.ClearingSystems = conventions.EnvelopeElements, conventions.ClearingSystems
+	options.IsReceived = false
 	return options
 }
 
@@ -50,8 +51,8 @@ func (s *Service) settleOrder(ctx context.Context, o *order, checkNew func() (*r
 	if err != nil || outcome.State != outbox.InstantUnknown {
 		return s.buildReport(o, outcome, err)
 	}
-	if restriction := o.message.Payments[0].Restriction; restriction != nil {
-		return Report{}, newInvalidError("%v", restriction)
+	if err := s.checkMessage(ctx, o); err != nil {
+		return Report{}, err
 	}
 	refused, err := checkNew()
 	if err != nil {

@@ -22,8 +22,8 @@ func readReturn(text string, options paymentfile.Options, id ReturnID) (*payment
 		return nil, describeReadError(err)
 	case id.Number == 0 || id.Number > MaxReturnNumber:
 		return nil, newInvalidError("number=%d, expected 1 to %d", id.Number, MaxReturnNumber)
-	case message.OriginalUETR != (sdk.UETR{}) && message.OriginalUETR != id.OriginalUETR:
-		return nil, newInvalidError("OrgnlUETR=%s, expected that of the returned payment, %s", message.OriginalUETR, id.OriginalUETR)
+	case message.Original.UETR != (sdk.UETR{}) && message.Original.UETR != id.OriginalUETR:
+		return nil, newInvalidError("OrgnlUETR=%s, expected that of the returned payment, %s", message.Original.UETR, id.OriginalUETR)
 	}
 	return message, nil
 }
@@ -45,6 +45,9 @@ func (s *Service) Return(ctx context.Context, id ReturnID, text string, options 
 	}
 	o := s.newReturnOrder(text, message, id, account)
 	return s.settleOrder(ctx, o, func() (*refusal, error) {
+		if err := s.checkOriginalAmount(message.Original, receivedAmount); err != nil {
+			return nil, err
+		}
 		var returnedAmount uint64
 		err := s.retryAfterCatchUp(ctx, func() (err error) {
 			returnedAmount, err = s.sumEarlierReturns(ctx, id, o.item.Member)
