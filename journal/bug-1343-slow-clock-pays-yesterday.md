@@ -10,4 +10,4 @@ Found by an independent test with wrong clocks (model-labelled). Just after midn
 
 **Test.** `TestTodayIsNotBeforeTheFinalizedBlock` fails without the comparison.
 
-**Cost.** A dated file costs the command one more request to each of up to five nodes.
+**Cost.** A dated file costs the command one more request to each of up to five nodes. A dry run of one dated row on a devnet with 1 s slots took 0.90 to 1.10 s, against 0.92 to 1.14 s, in four alternate runs that mostly wait for a slot.

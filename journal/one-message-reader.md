@@ -15,9 +15,11 @@
 
 **Test.** `TestEveryEntryPointRefusesEveryMutation` crosses 60 mutations with three entry points. On fc491c25, 62 of the 180 were paid.
 
+On a devnet, seven files that are now refused, five CSV and two XML, were paid with 0.4.0. The new program reported each as known, with that outbox and with an empty one.
+
 ## Cost
 
-The readers did not become smaller. The second reader of returns (57 lines) and the hook for instant payments are gone, but the new checks and limits outweigh them: the package grew from 4,347 lines to 4,570. With [the CSV rule](csv-row-rule.md), it has 281 more than in 0.4.0.
+The readers did not become smaller. The second reader of returns (57 lines) and the hook for instant payments are gone, but the new checks and limits outweigh them: the package grew from 4,347 lines to 4,570. With [the CSV rule](csv-row-rule.md) and a later correction of its titles, it has 4,608, against 4,289 in 0.4.0.
 
 CPU time of a program that only reads, in three alternate runs on two cores of a shared machine. Rows with one message of 64 KiB include about 10 ms for the program's start.
 

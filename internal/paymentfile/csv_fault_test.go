@@ -185,6 +185,8 @@ func TestCheckTitleLinesLikeColumns(t *testing.T) {
 		"Status;CANCELLED": "CANCELLED", "Payment status=HOLD": "HOLD", "Status;;": "",
 		"Total;3000,00": "control sum", "Total amount (EUR): 1,234.58": "control sum", "Total;;;1.234,57": "", "Sum 1,234.57 EUR": "", "Total;x": "decimal number",
 		"Count;3": "payment count", "Number of payments: 2": "", "Total payments;2": "",
+		"Currency;Value date\nEUR;2026-03-10": "", "Currency;Value date\nEUR;2026-04-09": "after today", "Reference;From;To;Amount;Currency;Note": "",
+		strings.Repeat(strings.Repeat("abc;", 1000)+"\n", 20): "exceeds the limit",
 		"Payment run;4711": "", "Foreign currency payments": "", "Status report of March 2026": "", "ALL PAYMENTS": "", `Payments "March";;`: "",
 	} {
 		for _, delimiter := range []string{";", ","} {

@@ -90,10 +90,11 @@ func (r *rowRule) checkShortRow() error {
 	if len(rows.record) >= len(rows.header) {
 		return nil
 	}
+	firstDescriptionIndex := slices.Index(r.roles, roleDescription)
 	nextRole := roleDescription // Of the next required column.
 	for index, role := range slices.Backward(r.roles) {
 		cell := rows.getCell(index)
-		isMisplaced := role.isCondition() && cell == "" && (index >= len(rows.record) || slices.Contains(r.roles[:index], roleDescription))
+		isMisplaced := role.isCondition() && cell == "" && (index >= len(rows.record) || firstDescriptionIndex >= 0 && firstDescriptionIndex < index)
 		if role.isRequired() {
 			nextRole = role
 		} else if role == roleDescription && nextRole.isRequired() {
