@@ -110,11 +110,7 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr",
 			err, payment.UETR)
 	}
-	var results []outbox.Result
-	_, err = box.Enqueue(ctx, batch) // Its fsyncs overlap the submission.
-	if err == nil {
-		results, err = box.Deliver(ctx, batch, stage, nil)
-	}
+	results, err := box.Deliver(ctx, batch, stage, nil)
 	if err != nil {
 		return outbox.Result{}, fmt.Errorf(
 			"%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)

@@ -24,6 +24,8 @@ type answerHandler struct {
 
 	// repairSignal wakes readBehindAccounts.
 	repairSignal signal
+	// isVerifying is set while verifyRefusal reads the chain.
+	isVerifying bool
 }
 
 func (a *answerHandler) applySubmissionAnswers(items []batchItem, answers []sdk.TransferStatus) {
@@ -87,6 +89,7 @@ func (a *answerHandler) applyRefusal(q *senderQueue, index int, answer *sdk.Tran
 	case answer.Code == sdk.ErrNonceReused || answer.Code == sdk.ErrHistoryUnavailable || answer.Reason == sdk.ReasonSuperseded:
 		a.markBehind(q)
 		a.scheduler.blockQueue(q)
+		a.verifyRefusal(q, q.pending[index])
 	case answer.Code == sdk.ErrNonceConflict || answer.Code == sdk.ErrWrongPreviousHash:
 		q.needsQueue = true
 	case answer.Code == sdk.ErrStaleKey || answer.Code == sdk.ErrBadSignature:
@@ -103,6 +106,27 @@ func (a *answerHandler) applyRefusal(q *senderQueue, index int, answer *sdk.Tran
 	default:
 		a.session.leaveRefusingNode(q, fmt.Errorf("the answer for account=%d has status=%q and error=%w", q.account.Index, answer.Status, answer.Code))
 	}
+}
+
+// verifyRefusal follows the node's word that another transfer has the nonce of t. It leaves the node unless a block shows one,
+// or the member's history has a gap in which it can be.
+func (a *answerHandler) verifyRefusal(q *senderQueue, t *pendingTransfer) {
+	if a.isVerifying {
+		return
+	}
+	a.isVerifying = true
+	node := a.session.node
+	a.goroutines.Go(func() {
+		// The first read of the head may end at an announcement from before the refusal.
+		err := errors.Join(a.outgoing.task.runTask(a.ctx), a.head.task.runTask(a.ctx), a.head.task.runTask(a.ctx))
+		_ = a.updateState(a.ctx, func() { // It fails only if the outbox has stopped.
+			a.isVerifying = false
+			a.head.applyBranch(q)
+			if err == nil && a.session.node == node && q.findIndex(t) >= q.heldCount && a.store.GetMember(a.getQueueMember(q)).OutgoingGap.IsEmpty() {
+				a.session.leaveRefusingNode(q, fmt.Errorf("it refuses nonce=%d of account=%d as used, but shows no transfer with it", t.id.Nonce(), q.account.Index))
+			}
+		})
+	})
 }
 
 func (a *answerHandler) applyQuery(query *accountQuery) {
@@ -125,6 +149,9 @@ func (a *answerHandler) applyQueue(q *senderQueue, held []types.SignedTransfer) 
 		lastIndex = max(lastIndex, a.sequencer.adoptTransfer(q, &held[index], hash))
 	}
 	if lastIndex < q.heldCount { // The other transfers are in a block that the outbox has not read, or further back.
+		if q.heldCount <= q.includedCount && q.heldCount < len(q.pending) {
+			a.verifyRefusal(q, q.pending[q.heldCount])
+		}
 		a.scheduler.blockQueue(q)
 		a.scheduler.rewindQueue(q, q.includedCount)
 		a.head.trigger.notify()

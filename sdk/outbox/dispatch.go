@@ -24,6 +24,10 @@ const (
 	// intervalPerTransfer of a recent block is small beside that block's import time. So it adds little to the
 	// latency, and spares nodes near their capacity the cost of many small requests (journal/bank-latency.md).
 	intervalPerTransfer = 4 * time.Microsecond
+	// Another outbox needs up to five round trips without a submission to read an account's queue and continue it, and cannot ask
+	// for them. So an account pauses for yieldDuration after maxBusyDuration, which delays under 1% of its payments.
+	yieldDuration   = 400 * time.Millisecond
+	maxBusyDuration = 45 * time.Second
 )
 
 // submitter signs the transfers of scheduled queues and posts them in batches. Only the loop may call its methods without a context.
@@ -120,7 +124,7 @@ func (s *submitter) takeBatches() (batches []*batch) {
 	if len(s.scheduler.scheduled)+len(s.scheduler.bulk) == 0 {
 		return nil
 	}
-	s.writer.limiter.resetLimits(s.payments.queues)
+	s.writer.limiter.resetLimits(s.payments.queues, s.writer.id)
 	defer s.writer.stamps.Flush()
 	for {
 		maxCount := maxSmallBatches + maxBulkBatches
@@ -178,6 +182,9 @@ func (s *submitter) takeBatch(isBulk bool) *batch {
 		signer, previousCount := s.sequencer.signers[q.account.Index], len(b.items)+len(b.queries)
 		switch {
 		case q.isBlocked || q.queuedCount == 0 || q.sendableSequence == 0:
+		case s.checkPolicyMark() != nil:
+			q.failure = s.checkPolicyMark()
+		case s.yieldNonces(q):
 		case q.needsQueue:
 			b.queries = append(b.queries, newAccountQuery(q))
 		case q.needsKey || signer == nil:
@@ -194,6 +201,20 @@ func (s *submitter) takeBatch(isBulk bool) *batch {
 	return b
 }
 
+// yieldNonces reports whether q must pause. It is then scheduled again.
+func (s *submitter) yieldNonces(q *senderQueue) bool {
+	remaining := yieldDuration - s.commandTime.Sub(q.answerTime)
+	if remaining <= 0 {
+		q.busyTime = s.commandTime
+	}
+	if s.commandTime.Sub(q.busyTime) < maxBusyDuration {
+		return false
+	}
+	s.scheduler.blockQueue(q)
+	time.AfterFunc(remaining, func() { _ = s.updateState(s.ctx, s.scheduler.unblockQueues) }) // It fails only if the outbox has stopped.
+	return true
+}
+
 // endBatch lets the senders of b, which may be nil, submit again.
 func (s *submitter) endBatch(b *batch) {
 	if b == nil {
@@ -201,7 +222,7 @@ func (s *submitter) endBatch(b *batch) {
 	}
 	*s.getCounter(b)--
 	for _, q := range b.queues {
-		q.isInFlight = false
+		q.isInFlight, q.answerTime = false, s.commandTime
 		s.scheduler.scheduleQueue(q)
 	}
 }

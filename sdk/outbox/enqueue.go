@@ -45,8 +45,7 @@ func (o *Outbox) EnqueueLarge(ctx context.Context, batch []Payment) (isNew []boo
 	return a.isNew, nil
 }
 
-// Submit is Enqueue for a caller that keeps its payments until they are final. It starts to send them, after those queued before
-// them by the same senders, and needs no fsync unless one has a digest. So a power loss may remove them from the queue; repeating them is safe.
+// Submit is Enqueue, but starts to send the payments during its fsync, after those queued before them by the same senders.
 func (o *Outbox) Submit(ctx context.Context, batch []Payment) error {
 	return (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true}).admitPayments(ctx)
 }
@@ -66,7 +65,9 @@ type admission struct {
 	isStored, isKnownOnly bool
 	isRetried             bool // isStored implies it.
 	isSubmitted           bool // It implies isStored.
-	requestTime           time.Time
+	// isAwaited spares the fsync, for a call that returns only a final result or makes the fsync later.
+	isAwaited   bool
+	requestTime time.Time
 	// instant, unless nil, makes the batch's only payment an instant payment or a void.
 	instant *instantOrder
 
@@ -84,7 +85,7 @@ type admission struct {
 	gapError error
 	// historyError is that of a new payment's senderQueue. Such payments would only fill the queue.
 	historyError error
-	// limitError is a *QueueFullError, or nil.
+	// limitError is a *QueueFullError, ErrPolicyRequired, or nil.
 	limitError error
 
 	isNew   []bool
@@ -206,8 +207,11 @@ func (a *admission) countNewPayments() (count int) {
 // checkQueueLimit lets known payments through, so that a full queue hides no result.
 func (a *admission) checkQueueLimit() error {
 	full := QueueFullError{QueuedCount: a.updater.CountPayments(), NewCount: a.countNewPayments(), MaxQueuedCount: a.options.MaxQueuedCount}
-	if full.MaxQueuedCount == 0 || full.NewCount == 0 || full.QueuedCount+full.NewCount <= full.MaxQueuedCount {
+	switch {
+	case full.NewCount == 0:
 		return nil
+	case full.MaxQueuedCount == 0 || full.QueuedCount+full.NewCount <= full.MaxQueuedCount:
+		return a.checkPolicyMark()
 	}
 	return new(full)
 }

@@ -41,7 +41,7 @@ func (a *admission) storeBatch() error {
 		a.releaseBatch()
 	}
 	// The chain has all of a final payment except its digest.
-	needsDurableQueue := a.hasQueued && (!a.isSubmitted || slices.ContainsFunc(a.batch, Payment.hasDigest))
+	needsDurableQueue := a.hasQueued && (!a.isAwaited || slices.ContainsFunc(a.batch, Payment.hasDigest))
 	if needsDurableQueue || a.isKnownOnly || len(a.digests) > 0 { // A concurrent call may have written a payment or a digest without an fsync so far.
 		a.synced = a.requestSync()
 	}

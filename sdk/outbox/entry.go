@@ -14,7 +14,7 @@ type entry struct {
 	// transfer is nil if it has none yet. At StageFinalized it is the member's decision, or nil if that is unread.
 	transfer   *pendingTransfer
 	deliveries *deliveryList
-	// stamp is that of its own transfers. It is zero before its first signature in protocol version 3, and for a claim.
+	// stamp is that of its own transfers. It is zero before its first transfer in protocol version 3, and for a claim.
 	stamp       storage.Stamp
 	stage       Stage
 	result      uint8 // At StageFinalized.

@@ -205,3 +205,30 @@ func TestReportedKeyDoesNotAuthenticateTransfers(t *testing.T) {
 		}
 	})
 }
+
+// No block comes, so only the refusal itself can make the outbox leave the node.
+func TestNodeThatRefusesAValidTransferIsLeftAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, code := range []sdk.Code{sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash, sdk.ErrNonceReused, sdk.ErrHistoryUnavailable} {
+		t.Run(string(code), func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				box := f.openOutbox(f.newPath(), 0)
+				f.sendUntilFinalized(box, newPayments(0, 0, 1))
+				behavior := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"`+string(code)+`"`)
+				refuse := behavior.AlterResponse
+				behavior.AlterResponse = func(path string, body []byte) []byte {
+					if strings.HasSuffix(path, "/queue") {
+						return nil
+					}
+					return refuse(path, body)
+				}
+				f.Nodes[0].SetBehavior(behavior)
+				startTime := time.Now()
+				f.sendUntilAcknowledged(box, newPayments(0, 1, 1))
+				if duration := time.Since(startTime); duration > 400*time.Millisecond {
+					f.t.Errorf("the acknowledgement took %s, expected at most 400ms", duration)
+				}
+			})
+		})
+	}
+}

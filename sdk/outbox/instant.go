@@ -116,7 +116,7 @@ func (a *admission) decideInstantOrder(known []Result, ownIndex int) error {
 	if ownIndex < 0 {
 		a.markNew(0)
 		refusal = a.checkNewPayment(payment, known)
-	} else if queued := a.payments.entries[payment.UETR]; queued.canBeReplaced() {
+	} else if queued := a.payments.entries[payment.UETR]; a.payments.queues[queued.Sender].canReplace(queued) {
 		order.replaced = queued
 	}
 	if refusal == nil && !a.writer.isActive {

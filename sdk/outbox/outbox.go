@@ -64,8 +64,9 @@ type Options struct {
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
 	OnStatus func(Result)
-	// IsBlocked, unless nil, is asked before a payment's first signature, from protocol version 3 on. If it returns
+	// IsBlocked, unless nil, is asked before a payment's first submission, from protocol version 3 on. If it returns
 	// true, a void replaces the payment, whose result is then expired. It must return quickly, and must not call the outbox.
+	// From then on the file refuses to send without it, with ErrPolicyRequired.
 	IsBlocked func(Payment) bool
 	// Testing is for tools that test a network.
 	Testing Testing
@@ -131,12 +132,16 @@ func (o *Outbox) startLoop(store *storage.Store) error {
 	})
 	o.goroutines.Go(o.syncFile)
 	var synced <-chan struct{}
+	var policyError error
 	err := o.executeCommand(o.ctx, func() error {
-		synced = o.requestSync()
+		synced, policyError = o.requestSync(), o.checkPolicyMark()
 		return o.initializeState()
 	})
 	if err != nil {
 		return err
+	}
+	if o.options.DeliverAll && policyError != nil {
+		return policyError
 	}
 	return o.waitForSync(o.ctx, synced)
 }
@@ -151,7 +156,7 @@ func (o *Outbox) initializeState() error {
 	}
 	o.payments.removeUnusedClaims()
 	o.gate.uncompared = slices.Collect(maps.Values(o.payments.entries))
-	return errors.Join(o.gate.compareStoredQueue(), o.verifier.AddPin(o.store.GetPin()))
+	return errors.Join(o.applyPolicyMark(), o.gate.compareStoredQueue(), o.verifier.AddPin(o.store.GetPin()))
 }
 
 // publishChanges ends each transaction of the loop.
@@ -206,7 +211,7 @@ func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error 
 // Pay submits one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
 func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 	batch := []Payment{payment}
-	if err := o.Submit(ctx, batch); err != nil {
+	if err := (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true, isAwaited: true}).admitPayments(ctx); err != nil {
 		return Result{}, err
 	}
 	results, err := o.Deliver(ctx, batch, StageFinalized, nil)

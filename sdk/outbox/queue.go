@@ -47,12 +47,12 @@ func (u *queueUpdater) ApplyPayment(payment storage.Payment) {
 
 func (u *queueUpdater) ApplyStamp(uetr UETR, stamp storage.Stamp) {
 	e := u.payments.entries[uetr]
-	if e == nil || e.stamp == stamp {
+	if e == nil {
 		return
 	}
-	q := u.payments.queues[e.Sender]
+	q, isNew := u.payments.queues[e.Sender], e.stamp != stamp
 	q.setStamp(e, stamp)
-	if stamp.Writer != u.writer.id {
+	if isNew && stamp.Writer != u.writer.id {
 		u.writer.limiter.noteOtherWriter(u.getQueueMember(q), stamp)
 	}
 }
@@ -106,7 +106,7 @@ func (u *queueUpdater) ListPayments() iter.Seq[storage.QueuedPayment] {
 	entries := u.payments.listEntries()
 	return func(yield func(storage.QueuedPayment) bool) {
 		for _, e := range entries {
-			if !yield(storage.QueuedPayment{Payment: storage.Payment(e.Payment), Stamp: e.stamp, IsCancelled: e.isCancelled}) {
+			if !yield(storage.QueuedPayment{Payment: storage.Payment(e.Payment), Stamp: u.payments.queues[e.Sender].getStoredStamp(e), IsCancelled: e.isCancelled}) {
 				return
 			}
 		}

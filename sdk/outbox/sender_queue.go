@@ -58,6 +58,8 @@ type senderQueue struct {
 	urgent, waiting waitingList
 	// queuedCount includes the claims. stampedCount counts the transfers of the payments that have a stamp.
 	queuedCount, stampedCount int
+	// tentative payments have a stamp that is not in the file, because none of their transfers has been submitted.
+	tentative []*entry
 	// releasedSequence is that of the last payment that is to be sent, and sendableSequence that of the last that may be (gate.go).
 	releasedSequence, sendableSequence uint64
 	check                              sendCheck
@@ -68,6 +70,8 @@ type senderQueue struct {
 	resumeNonce uint64
 	// heldAt is the time of the last sign that the node still has what it acknowledged.
 	heldAt time.Time
+	// Its batches have followed each other without a pause of yieldDuration from busyTime until answerTime.
+	busyTime, answerTime time.Time
 	// queryCount status queries were made since its last inclusion.
 	queryCount int
 

@@ -46,8 +46,7 @@ func (s *sequencer) deriveTransfers(q *senderQueue, count int, assignStamp func(
 		case q.attachToForeign(payment) || q.attachToForeign(next):
 		case payment.isCancelled: // It has the same id in every outbox, and serves whatever its result is.
 			q.appendTransfer(payment, storage.Stamp{})
-		case s.writer.isBlocked(payment):
-			s.payments.replaceByVoid(payment)
+		case s.writer.voidIfBlocked(q, payment):
 		case assignStamp(q, payment):
 			q.appendTransfer(next, payment.stamp)
 		default:

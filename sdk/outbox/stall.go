@@ -20,11 +20,40 @@ const (
 type stallMonitor[Resource comparable] struct {
 	mutex sync.Mutex
 	calls map[Resource]activeCalls
+	// runningTime was last advanced at readTime. A timer does so each stallPollInterval while a call has not stalled.
+	runningTime time.Duration
+	readTime    time.Time
+	hasTimer    bool
 }
 
 type activeCalls struct {
 	count      int
-	progressAt time.Time // When the first started, or the latest ended.
+	progressAt time.Duration // The runningTime at which the first started, or the latest ended.
+}
+
+// advanceClock leaves out the time in which the process was suspended or had no CPU, which no disk or device is to blame for.
+func (m *stallMonitor[Resource]) advanceClock() time.Duration {
+	now := time.Now()
+	m.runningTime, m.readTime = m.runningTime+min(now.Sub(m.readTime), 2*stallPollInterval), now
+	return m.runningTime
+}
+
+func (m *stallMonitor[Resource]) startTimer() {
+	if !m.hasTimer {
+		m.hasTimer = true
+		time.AfterFunc(stallPollInterval, m.handleTimer)
+	}
+}
+
+func (m *stallMonitor[Resource]) handleTimer() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasTimer = false
+	for _, calls := range m.calls {
+		if m.advanceClock()-calls.progressAt < stallTimeout {
+			m.startTimer()
+		}
+	}
 }
 
 func (m *stallMonitor[Resource]) startCall(resource Resource) {
@@ -35,17 +64,19 @@ func (m *stallMonitor[Resource]) startCall(resource Resource) {
 	}
 	calls := m.calls[resource]
 	if calls.count == 0 {
-		calls.progressAt = time.Now()
+		calls.progressAt = m.advanceClock()
 	}
 	calls.count++
 	m.calls[resource] = calls
+	m.startTimer()
 }
 
 func (m *stallMonitor[Resource]) endCall(resource Resource) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if count := m.calls[resource].count - 1; count > 0 {
-		m.calls[resource] = activeCalls{count, time.Now()}
+		m.calls[resource] = activeCalls{count, m.advanceClock()}
+		m.startTimer()
 	} else {
 		delete(m.calls, resource)
 	}
@@ -60,7 +91,7 @@ func (m *stallMonitor[Resource]) runIfStalled(resource Resource, run func()) (is
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	calls := m.calls[resource]
-	isStalled = calls.count > 0 && time.Since(calls.progressAt) >= stallTimeout
+	isStalled = calls.count > 0 && m.advanceClock()-calls.progressAt >= stallTimeout
 	if isStalled {
 		run()
 	}

@@ -160,9 +160,14 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 			s.startDeviceJob(q, signer, index)
 			return
 		}
+		if signer.isInDevice() && s.writer.voidIfBlocked(q, t.entry) { // The policy may have changed while the device signed.
+			s.scheduler.scheduleQueue(q)
+			return
+		}
 		if t.isAcknowledged {
 			s.session.resendWindow--
 		}
+		s.writer.storeStamp(q, t.entry)
 		b.addTransfer(q, index, signer)
 	}
 }

@@ -61,12 +61,11 @@ func (o *Outbox) WaitForDecision(ctx context.Context, uetr UETR, sender uint64, 
 	return *result, nil
 }
 
-func (e *entry) canBeReplaced() bool {
-	return e.transfer == nil && e.stamp.Writer == 0 && !e.isCancelled && !e.isVoid()
-}
-
-func (w *writer) isBlocked(e *entry) bool {
-	return w.options.IsBlocked != nil && w.isActive && e.canBeReplaced() && w.options.IsBlocked(e.Payment)
+// canReplace reports whether no signature of e has left a process of this file, and no other outbox's transfer stands for it.
+func (q *senderQueue) canReplace(e *entry) bool {
+	isTentative := slices.Contains(q.tentative, e)
+	isUnsent := e.transfer == nil || isTentative && !e.transfer.isForeign() && !e.transfer.isAcknowledged
+	return isUnsent && (e.stamp.Writer == 0 || isTentative) && !e.isCancelled && !e.isVoid()
 }
 
 // replaceByVoid writes one frame, so that a crash keeps either the payment or its void.
@@ -80,7 +79,7 @@ func (p *paymentTable) applyReplacement(e *entry) {
 	if claim := p.findQueuedClaim(e); claim != nil {
 		p.removeEntry(q, claim, nil)
 	}
-	if e.transfer != nil { // Unlike the process that wrote the frame, this one has seen another outbox's transfer.
+	if e.transfer != nil { // It waits for a device, or this process has seen another outbox's transfer.
 		q.detachTransfer(e.transfer)
 	}
 	q.setStamp(e, storage.Stamp{})

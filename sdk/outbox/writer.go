@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
@@ -36,10 +37,13 @@ type writerMember struct {
 	hasHeight bool
 }
 
-// setStamp keeps stampedCount. stamp is zero for a payment that needs a new one, or none.
+// setStamp keeps stampedCount and tentative. stamp is zero for a payment that needs a new one, or none.
 func (q *senderQueue) setStamp(e *entry, stamp storage.Stamp) {
 	if e.stamp.Writer != 0 {
 		q.stampedCount -= e.countTransfers()
+		if index := slices.Index(q.tentative, e); index >= 0 {
+			q.tentative = slices.Delete(q.tentative, index, index+1)
+		}
 	}
 	e.stamp = stamp
 	if e.stamp.Writer != 0 {
@@ -47,31 +51,51 @@ func (q *senderQueue) setStamp(e *entry, stamp storage.Stamp) {
 	}
 }
 
+// getStoredStamp returns the stamp that the file has for e.
+func (q *senderQueue) getStoredStamp(e *entry) storage.Stamp {
+	if e.stamp.Writer == 0 || slices.Contains(q.tentative, e) {
+		return storage.Stamp{}
+	}
+	return e.stamp
+}
+
 // hasStamp is assignStamp for a caller that needs only the payments that a node can have already.
 func (w *writer) hasStamp(q *senderQueue, e *entry) bool {
 	return !w.isActive || e.stamp.Writer != 0 && w.assignStamp(q, e)
 }
 
-// assignStamp reports whether e can be signed. It stores a stamp at the first signature, so that every later
-// process of the file derives the same transfer. A lost stamp only makes another transfer, with another writer.
+// assignStamp reports whether e can be signed. A new stamp is tentative until storeStamp.
 func (w *writer) assignStamp(q *senderQueue, e *entry) bool {
 	if !w.isActive {
 		return true
 	}
+	member, claim := &w.members[w.getQueueMember(q)], w.payments.findQueuedClaim(e)
+	stamp := storage.Stamp{Writer: w.id, CheckedHeight: member.checkedHeight}
+	switch {
 	// With a newer stamp than its claim, the payment could settle although the claim is unchecked.
-	if claim := w.payments.findQueuedClaim(e); claim != nil && claim.transfer != nil && claim.transfer.stamp.Writer != 0 && claim.transfer.stamp != e.stamp {
-		w.stamps.PutStamp(e.UETR, claim.transfer.stamp)
-	}
-	if e.stamp.Writer != 0 {
+	case claim != nil && claim.transfer != nil && claim.transfer.stamp.Writer != 0 && claim.transfer.stamp != e.stamp:
+		stamp = claim.transfer.stamp
+	case e.stamp.Writer != 0:
 		return true
-	}
-	member := &w.members[w.getQueueMember(q)]
-	if !member.hasHeight || !w.limiter.reserveStamps(w.getQueueMember(q), e.countTransfers(), member.checkedHeight) {
+	case !member.hasHeight || !w.limiter.reserveStamps(w.getQueueMember(q), e.countTransfers(), member.checkedHeight):
 		w.isAwaitingRead = true
 		return false
 	}
-	w.stamps.PutStamp(e.UETR, storage.Stamp{Writer: w.id, CheckedHeight: member.checkedHeight})
+	if q.getStoredStamp(e).Writer != 0 { // A node may have it already.
+		w.stamps.PutStamp(e.UETR, stamp)
+		return true
+	}
+	q.setStamp(e, stamp)
+	q.tentative = append(q.tentative, e)
 	return true
+}
+
+// storeStamp precedes the first submission of e, so that every later process of the file derives the same
+// transfer, and none replaces the payment. A lost stamp only makes another transfer, with another writer.
+func (w *writer) storeStamp(q *senderQueue, e *entry) {
+	if slices.Contains(q.tentative, e) {
+		w.stamps.PutStamp(e.UETR, e.stamp)
+	}
 }
 
 // handleUnchecked has e signed again, with the height of the current read. It keeps its order among the payments without a transfer.
@@ -95,7 +119,7 @@ func (w *writer) advanceCheckedHeights(members []uint64, finalized types.BlockHe
 			member.checkedHeight = max(member.checkedHeight, uint32(min(finalized.Height, math.MaxUint32-1)))
 			member.hasHeight = true
 		}
-		w.limiter.handleReadEnd(index, finalized.Position.GetSlot())
+		w.limiter.handleReadEnd(index, finalized.Position.GetSlot(), member.checkedHeight)
 	}
 	wasAwaited, w.isAwaitingRead = w.isAwaitingRead, false
 	return wasAwaited

@@ -26,6 +26,8 @@ type fileHeader struct {
 	ReplayOffset int64
 	// IsQueueComplete is set in a new file, and in an earlier one once no payment is known to be dropped from its queue.
 	IsQueueComplete bool
+	// HasPolicy is set for good by the first process with a policy. Version 0.4.0 ignores and clears it.
+	HasPolicy bool
 }
 
 func newFileHeader(genesisRoot types.Root) fileHeader {
@@ -74,6 +76,19 @@ func (l *logFile) publishSync(length, replayOffset int64) error {
 	header.SyncedLength, header.ReplayOffset = max(header.SyncedLength, length), max(header.ReplayOffset, replayOffset)
 	header.IsQueueComplete = header.IsQueueComplete || l.isQueueComplete
 	return l.writeHeader(header)
+}
+
+// HasPolicy reports whether MarkPolicy has preceded a frame that was read.
+func (s *Store) HasPolicy() bool { return s.hasPolicy }
+
+// MarkPolicy sets HasPolicy. It is durable after the next fsync.
+func (s *Store) MarkPolicy() error {
+	header, err := readFileHeader(s.log.file)
+	if err != nil || header.HasPolicy {
+		return err
+	}
+	header.HasPolicy, s.hasPolicy = true, true
+	return s.log.writeHeader(header)
 }
 
 func (l *logFile) writeHeader(header fileHeader) error {

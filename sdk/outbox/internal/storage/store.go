@@ -51,7 +51,8 @@ type Store struct {
 	// snapshotOffset also counts the snapshots of other processes, which may have been interrupted.
 	snapshotOffset int64
 	// isLoaded is set once the frames that the file had at its opening are applied.
-	isLoaded bool
+	isLoaded  bool
+	hasPolicy bool
 	// transactionOffset is the end of the file at the start of the current transaction, or 0 outside one.
 	transactionOffset int64
 
@@ -167,7 +168,7 @@ func (s *Store) readNewFrames() error {
 	if err != nil {
 		return err
 	}
-	s.log.length = info.Size()
+	s.log.length, s.hasPolicy = info.Size(), header.HasPolicy
 	return s.applyFrames(offset, header.SyncedLength)
 }
 
