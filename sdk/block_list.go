@@ -30,7 +30,7 @@ func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, fina
 		var err error
 		nearer, err = v.findProvedBlock(ctx, client, types.NewPlainPosition(lastSlot))
 		if errors.Is(err, ErrHistoryUnavailable) {
-			return v.listBlocksBeforeGap(ctx, client, from, end.Position, err)
+			return v.listBlocksBeforeGap(ctx, client, finalized, from, end.Position, err)
 		}
 		if err != nil {
 			return nil, err
@@ -42,15 +42,17 @@ func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, fina
 	}
 	ids, err := v.listAncestors(ctx, client, from, end)
 	if errors.Is(err, ErrHistoryUnavailable) {
-		return v.listBlocksBeforeGap(ctx, client, from, end.Position, err)
+		return v.listBlocksBeforeGap(ctx, client, finalized, from, end.Position, err)
 	}
 	return ids, err
 }
 
 // listBlocksBeforeGap halves the range from..gapEnd, which gave gapError, until its last block has a proof before the gap.
-func (v *Verifier) listBlocksBeforeGap(ctx context.Context, client *Client, from, gapEnd types.Position, gapError error) ([]BlockID, error) {
+func (v *Verifier) listBlocksBeforeGap(
+	ctx context.Context, client *Client, finalized types.BlockHeader, from, gapEnd types.Position, gapError error,
+) ([]BlockID, error) {
 	if _, err := client.GetHeaders(ctx, from, 1); err != nil {
-		return nil, err
+		return v.listBlocksAfterSlot(ctx, client, finalized, from, err)
 	}
 	for distance := min(gapEnd.GetSlot()-from.GetSlot(), maxListedBlocks); distance > 0; distance /= 2 {
 		end, err := v.findProvedBlock(ctx, client, types.MaxPosition(from, types.NewPlainPosition(from.GetSlot()+distance/2)))
@@ -68,6 +70,27 @@ func (v *Verifier) listBlocksBeforeGap(ctx context.Context, client *Client, from
 	}
 	return nil, fmt.Errorf("%w; the node cannot link slot=%d to a block that the latest validator set has finalized, so add a node that has the missing blocks",
 		gapError, from.GetSlot())
+}
+
+// listBlocksAfterSlot returns gapError unless the next slot's first block shows that from's slot has no further one.
+// No source lists those positions if one ends with a slot's last segment, and another starts with the next slot.
+func (v *Verifier) listBlocksAfterSlot(ctx context.Context, client *Client, finalized types.BlockHeader, from types.Position, gapError error) ([]BlockID, error) {
+	if !from.IsSegment() || !errors.Is(gapError, ErrHistoryUnavailable) {
+		return nil, gapError
+	}
+	nextSlot := types.NewPlainPosition(from.GetSlot() + 1)
+	headers, _ := client.GetHeaders(ctx, nextSlot, 1) // After each failure here, gapError stands.
+	if len(headers) == 0 {
+		return nil, gapError
+	}
+	ids, _ := v.ListFinalizedBlocks(ctx, client, finalized, nextSlot)
+	if len(ids) == 0 || ids[0] != newBlockID(headers[0].Header) {
+		return nil, gapError
+	}
+	if parentPosition, err := v.findParentPosition(ctx, client, headers[0].Header); err != nil || !parentPosition.IsBefore(from) {
+		return nil, gapError
+	}
+	return ids, nil
 }
 
 // CheckAncestry proves that the latest validator set has finalized block or a descendant of it.

@@ -52,10 +52,13 @@ func (p *Pool) GetNodeHistory(ctx context.Context) History {
 	return history
 }
 
+// GetArchive returns Options.Archive, which may be nil.
+func (p *Pool) GetArchive() *archive.Archive { return p.nodes[0].client.archive }
+
 // GetHistory asks every node and archive which blocks it keeps.
 func (p *Pool) GetHistory(ctx context.Context) History {
 	history := p.GetNodeHistory(ctx)
-	if archives := p.nodes[0].client.archive; archives != nil {
+	if archives := p.GetArchive(); archives != nil {
 		var err error
 		history.manifests, err = archives.GetManifests(ctx)
 		history.Failure = cmp.Or(history.Failure, err)

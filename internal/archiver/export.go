@@ -216,10 +216,7 @@ func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.
 			return err
 		}
 		cause := err
-		for err != nil && !errors.Is(err, errWrite) && target.IsAfter(r.From) { // A shorter file may end before the failure.
-			target = types.MaxPosition(r.From, types.NewPlainPosition((r.From.GetSlot()+target.GetSlot())/2))
-			end, err = e.exportFile(ctx, r, target, false)
-		}
+		end, err = e.exportShorterFile(ctx, r, target, err)
 		if errors.Is(err, errWrite) {
 			return err
 		}
@@ -228,6 +225,23 @@ func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.
 		}
 		r.From = end
 	}
+}
+
+// exportShorterFile tries files that may end before the block that gave err for target.
+func (e *Exporter) exportShorterFile(ctx context.Context, r archive.Range, target types.Position, err error) (types.Position, error) {
+	var end types.Position
+	for err != nil && !errors.Is(err, errWrite) && target.IsAfter(r.From) {
+		target = types.MaxPosition(r.From, types.NewPlainPosition((r.From.GetSlot()+target.GetSlot())/2))
+		end, err = e.exportFile(ctx, r, target, false)
+	}
+	if archives := e.options.Nodes.GetArchive(); archives != nil { // Each has records of other blocks.
+		for orderContext := range archives.ListSourceOrders(ctx) {
+			if errors.Is(err, sdk.ErrArchiveUnreadable) {
+				end, err = e.exportFile(orderContext, r, target, false)
+			}
+		}
+	}
+	return end, err
 }
 
 // findNextStart returns the next position to try after no file could start at r.From. Its headers are unproved,

@@ -119,6 +119,14 @@ func newStaleFixture(t *testing.T) *fixture {
 	return &fixture{Network: sdktest.New(sdktest.Options{Seed: 1, ProtocolVersion: types.Version3}), t: t}
 }
 
+func listSourceSeeds() []uint64 {
+	seeds := []uint64{156, 158, 202, 238, 251, 326} // These have two sources that meet within a slot, or records of different blocks.
+	for seed := range uint64(sourceSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
 // forEachSourceSet runs check with the sources of each seed.
 func forEachSourceSet(t *testing.T, check func(f *fixture, sources *sourceSet)) {
 	f, stale := newFixture(t, types.Version3), newStaleFixture(t)
@@ -134,7 +142,7 @@ func forEachSourceSet(t *testing.T, check func(f *fixture, sources *sourceSet)) 
 	}
 	f.requireExport(other.path)
 	f.requireExport(f.path)
-	for seed := range uint64(sourceSeedCount) {
+	for _, seed := range listSourceSeeds() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random, sources := rand.New(rand.NewPCG(seed, 0)), &sourceSet{}
