@@ -100,20 +100,6 @@ func (c *Client) findArchivedStatus(ctx context.Context, id types.TransferID, no
 	return NewFeedItem(body.Transfers[index].Transfer, included.Block.Header, uint64(index), body.Results[index]).TransferStatus, nil
 }
 
-// FindHistoryStart returns the position from which to continue after the history at from was unavailable: the start of
-// Options.Archive if that is later, and else that of the node's history. It is not proved, and never before from.
-func (c *Client) FindHistoryStart(ctx context.Context, from types.Position) (types.Position, error) {
-	status, err := c.GetSyncStatus(ctx)
-	start := types.NewPlainPosition(status.EarliestSlot)
-	if err == nil && c.archive != nil {
-		manifests, _ := c.archive.GetManifests(ctx) // Pool.GetHistory reports an unreadable one.
-		if archived := archive.ExtendHistory(manifests, start); archived.IsAfter(from) {
-			start = archived
-		}
-	}
-	return types.MaxPosition(from, start), err
-}
-
 // CheckArchived returns nil if Options.Archive lists a block at or after position, without a gap before that block.
 // Otherwise it returns nodeError, which says that the node lacks that history.
 func (c *Client) CheckArchived(ctx context.Context, position types.Position, nodeError error) error {
