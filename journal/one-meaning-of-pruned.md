@@ -1,6 +1,6 @@
 # One meaning of pruned
 
-**The problem.** Fourteen bugs of 0.4.0 lay where a source of history lacks something. Each reader had its own rule for which failure to skip, where to continue, and when to say "pruned".
+**The problem.** Fifteen bugs of 0.4.0 lay where a source of history lacks something. Each reader had its own rule for which failure to skip, where to continue, and when to say "pruned".
 
 **The test came first.** `internal/archiver/sources_test.go` gives a pruning node, a stale one and two archives random ranges, and each file one of eight faults. The export must store every block that a source serves and report completeness exactly, and the feed may say "pruned" only for a block that no source lists. On 0.4.0 the export failed 22 of 40 seeds, and the feed 5.
 

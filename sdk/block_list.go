@@ -74,7 +74,9 @@ func (v *Verifier) listBlocksBeforeGap(
 
 // listBlocksAfterSlot returns gapError unless the next slot's first block shows that from's slot has no further one.
 // No source lists those positions if one ends with a slot's last segment, and another starts with the next slot.
-func (v *Verifier) listBlocksAfterSlot(ctx context.Context, client *Client, finalized types.BlockHeader, from types.Position, gapError error) ([]BlockID, error) {
+func (v *Verifier) listBlocksAfterSlot(
+	ctx context.Context, client *Client, finalized types.BlockHeader, from types.Position, gapError error,
+) ([]BlockID, error) {
 	if !from.IsSegment() || !errors.Is(gapError, ErrHistoryUnavailable) {
 		return nil, gapError
 	}

@@ -13,7 +13,8 @@ import (
 func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
 	readNode := func() (*types.SignedBlock, error) {
 		block, err := c.GetBlockByRoot(ctx, id.Root)
-		if c.archive != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrSyncing)) { // The archive has named a root that the node has forgotten with its block.
+		// The archive has named a root that the node has forgotten with its block.
+		if c.archive != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrSyncing)) {
 			err = fmt.Errorf("%w: %s", ErrHistoryUnavailable, err.Error())
 		}
 		return block, err

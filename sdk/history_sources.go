@@ -99,7 +99,8 @@ func TrySources[T any](ctx context.Context, client *Client, prove func(context.C
 		}
 	}
 	if nodeFirst.hasReplacedNode.Load() {
-		err = fmt.Errorf("%w; %w: the node lacks blocks that fail the verification as %s has them: %w", ErrHistoryUnavailable, ErrArchiveUnreadable, client.archive, err)
+		err = fmt.Errorf("%w; %w: the node lacks blocks that fail the verification as %s has them: %w",
+			ErrHistoryUnavailable, ErrArchiveUnreadable, client.archive, err)
 	}
 	return result, err
 }

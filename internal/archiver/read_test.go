@@ -209,7 +209,8 @@ func TestDamagedIndexHidesNoFileBeforeASetChange(t *testing.T) {
 func (f *fixture) refuseWhileSyncing(request *http.Request) (*http.Response, error) {
 	response, err := f.RoundTrip(request)
 	path := request.URL.Path
-	if err == nil && (strings.HasSuffix(path, "/segments") || response.StatusCode == http.StatusGone && strings.Contains(path, "/0x") && !strings.Contains(path, "/transfers/")) {
+	hasRoot := strings.Contains(path, "/0x") && !strings.Contains(path, "/transfers/")
+	if err == nil && (strings.HasSuffix(path, "/segments") || response.StatusCode == http.StatusGone && hasRoot) {
 		err = response.Body.Close()
 		response.StatusCode, response.Body = http.StatusServiceUnavailable, io.NopCloser(strings.NewReader(`{"error":"syncing"}`))
 	}

@@ -131,7 +131,8 @@ func (c *chainChecker) checkFile(file *archive.File, content io.ReaderAt) error 
 		return fmt.Errorf("%w: the file's record has set_number=%d, expected at most %d", errMissingHandoff, file.Records[0].SetNumber, c.handoffCount)
 	}
 	if len(file.Blocks) > 0 && !file.Blocks[0].Signed.Header.JustifiedPosition.IsBefore(file.Range.From) {
-		return fmt.Errorf("ARCHIVE-VERIFY-2: it lacks the block at position=%d, which its first block names as justified", file.Blocks[0].Signed.Header.JustifiedPosition)
+		return fmt.Errorf("ARCHIVE-VERIFY-2: it lacks the block at position=%d, which its first block names as justified",
+			file.Blocks[0].Signed.Header.JustifiedPosition)
 	}
 	senders := archive.SenderTable{}
 	for block, err := range readBlocks(len(file.Blocks), func(index int) (*types.SignedBlock, error) { return c.checkBlock(file.ReadBlock(content, index)) }) {

@@ -21,7 +21,8 @@ func FuzzDecodeManifest(f *testing.F) {
 		if !bytes.Equal(manifest.Encode(), encoded) {
 			t.Error("the manifest has another encoding")
 		}
-		if gaps := manifest.ListGaps(FirstPosition, types.Position{}); (len(gaps) > 0) != ExtendHistory([]*Manifest{manifest}, manifest.GetEnd()).IsAfter(FirstPosition) {
+		gaps := manifest.ListGaps(FirstPosition, types.Position{})
+		if (len(gaps) > 0) != ExtendHistory([]*Manifest{manifest}, manifest.GetEnd()).IsAfter(FirstPosition) {
 			t.Errorf("gaps=%v contradict ExtendHistory", gaps)
 		}
 	})
