@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// BalanceChange is a settled transfer, an issuance or a redemption of one account, in minor units.
+// BalanceChange is a transfer that IsBooking, an issuance or a redemption of one account, in minor units.
 type BalanceChange struct {
 	BlockSlot     uint64
 	BlockPosition types.Position

@@ -144,7 +144,10 @@ func decodePayloads(block Block) ([]types.Payload, error) {
 	return payloads, nil
 }
 
-// VisitBalanceChanges passes the changes of the selected accounts in a finalized block to visit, in the order of execution:
+// IsBooking reports whether a transfer has moved money. Claims, voids and cancellations have an amount of zero.
+func IsBooking(status Status, amount uint64) bool { return status == StatusSettled && amount > 0 }
+
+// VisitBalanceChanges passes the bookings, issuances and redemptions of the selected accounts in a finalized block to visit, in the order of execution:
 // transfers, then operations. It visits nothing if it returns an error. A change's Transfer points into the block.
 func VisitBalanceChanges(block Block, isSelected func(account uint64) bool, visit func(account uint64, change BalanceChange)) error {
 	payloads, err := decodePayloads(block)
@@ -158,8 +161,9 @@ func VisitBalanceChanges(block Block, isSelected func(account uint64) bool, visi
 		}
 	}
 	for index := range block.Body.Transfers {
+		status, _ := types.DescribeResult(block.Body.Results[index])
 		switch transfer := &block.Body.Transfers[index].Transfer; {
-		case block.Body.Results[index] != types.ResultSettled:
+		case !IsBooking(Status(status), transfer.Amount):
 		case transfer.Sender == transfer.Recipient:
 			visitSelected(transfer.Sender, BalanceChange{Credit: transfer.Amount, Debit: transfer.Amount, Transfer: transfer})
 		default:

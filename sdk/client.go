@@ -68,6 +68,8 @@ type Options struct {
 	SkipsProofWait bool
 	// OnFailover, unless nil, is called when a Pool changes its node.
 	OnFailover func(previous, next *Client, cause error)
+	// OnRetry, unless nil, gets each error after which Pool.FollowFeed tries again.
+	OnRetry func(error)
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
 	Transport http.RoundTripper
 

@@ -116,12 +116,16 @@ func (v *Verifier) checkCursor(ctx context.Context, client *Client, cursor Curso
 
 // checkCursorAfterEnd distinguishes a node that is behind from a cursor that no node can have reached.
 func (v *Verifier) checkCursorAfterEnd(cursor Cursor, finalized types.BlockHeader) error {
-	tolerance := types.ClockToleranceMs * time.Millisecond
-	if clockSlot := v.freshness.getSlotAt(time.Now().Add(tolerance)); int64(cursor.Position.GetSlot())-1 > clockSlot {
-		return v.newForeignCursorError(cursor, fmt.Sprintf("has slot=%d, but this machine's clock is in slot=%d", cursor.Position.GetSlot(), clockSlot))
-	}
-	if cursor.ChainID != (ChainID{}) {
+	clockSlot := v.freshness.getSlotAt(time.Now().Add(types.ClockToleranceMs * time.Millisecond))
+	isBound, isInFuture := cursor.ChainID != (ChainID{}), int64(cursor.Position.GetSlot())-1 > clockSlot
+	clockText := fmt.Sprintf("has slot=%d, but this machine's clock is in slot=%d", cursor.Position.GetSlot(), clockSlot)
+	switch {
+	case isBound && isInFuture: // It names this chain, so the clock may be what is wrong.
+		return fmt.Errorf("%w: cursor=%s %s; correct one of them, or %w", ErrInconclusive, cursor, clockText, errLacksBlock)
+	case isBound:
 		return nil
+	case isInFuture:
+		return v.newForeignCursorError(cursor, clockText)
 	}
 	if finalized.Position.IsSegment() && !cursor.Position.IsSegment() {
 		return v.checkCursorPredecessor(cursor, finalized.Position)

@@ -99,3 +99,16 @@ func TestCursorAheadOfANodeIsNotRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowClockDoesNotMakeABoundCursorForeign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		advanceSlots(network, 3)
+		sleepUntilSlot(network, 3)
+		pool := newSystemClockPool(network)
+		_, err := pool.GetFeedPage(t.Context(), 1, pool.GetVerifier().NewCursor(types.NewSegmentPosition(99, 0, 2)), 9)
+		if !errors.Is(err, sdk.ErrInconclusive) || errors.Is(err, sdk.ErrForeignCursor) || sdk.IsPermanent(err) {
+			t.Errorf("error=%v, expected only ErrInconclusive", err)
+		}
+	})
+}

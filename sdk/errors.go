@@ -24,6 +24,15 @@ type Code string
 
 func (c Code) Error() string { return removeControlCharacters(string(c)) }
 
+// UnmarshalText implements encoding.TextUnmarshaler. It renames the codes of a Pool or a Verifier, so that a node cannot send their verdicts.
+func (c *Code) UnmarshalText(text []byte) error {
+	*c = Code(text)
+	if slices.Contains([]Code{ErrWrongChain, ErrRetiredSet, ErrUnknownMember, ErrForeignCursor, ErrInconclusive}, *c) {
+		*c = "unproved_" + *c
+	}
+	return nil
+}
+
 // removeControlCharacters keeps a node's text from adding lines to a log or commands to a terminal.
 func removeControlCharacters(text string) string {
 	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")

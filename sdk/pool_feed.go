@@ -87,7 +87,7 @@ func (p *Pool) readFeedPages(ctx context.Context, member uint64, cursor Cursor, 
 func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
 	return p.repeatOnEvents(ctx, false, func() (bool, error) {
 		var finalError error
-		err := p.Retry(ctx, nil, func() (err error) {
+		err := p.Retry(ctx, p.options.OnRetry, func() (err error) {
 			cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {
 				finalError = handle(page)
 				return finalError

@@ -18,9 +18,7 @@ type History struct {
 	EarliestSlot uint64
 	// EarliestNodeSlot is where the history starts that the nodes together keep without a gap up to their latest block, or math.MaxUint64.
 	EarliestNodeSlot uint64
-	// ArchivedRanges are what the archives have before EarliestSlot, in ascending order. A gap follows each.
-	ArchivedRanges []archive.Range
-	IsAnySyncing   bool
+	IsAnySyncing     bool
 	// IsAnyBackfilling is set if a node will fetch earlier blocks, or does not say whether it will (API-SYNC-1).
 	IsAnyBackfilling bool
 	// HasOwnNode is set if a ready node of the bank's own member has answered. Other members' nodes could hide what they keep.
@@ -65,7 +63,6 @@ func (p *Pool) GetHistory(ctx context.Context) History {
 	}
 	if history.EarliestSlot < types.SegmentBase && history.EarliestSlot > 1 {
 		history.EarliestSlot = archive.ExtendHistory(history.manifests, types.NewPlainPosition(history.EarliestSlot)).GetSlot()
-		history.ArchivedRanges = archive.ListRanges(history.manifests, types.NewPlainPosition(history.EarliestSlot))
 	}
 	return history
 }

@@ -40,6 +40,7 @@ type connectionFlags struct {
 	ownNodeCount            int // As in sdk.Options.
 	allowHistoryGap         bool
 	waitsForClosedSlot      bool
+	onRetry                 func(error) // As in sdk.Options.
 }
 
 // addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
@@ -126,6 +127,7 @@ func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 	}
 	options, err := sdk.ReadOptions(c.getTokenPath(member), caPath)
 	options.GenesisRoot, options.OwnNodeCount, options.SkipsProofWait = c.network.GenesisRoot, c.ownNodeCount, !c.waitsForClosedSlot
+	options.OnRetry = c.onRetry
 	if c.devnet != nil { // One operator runs all of its nodes.
 		options.OwnNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
 	}

@@ -11,15 +11,20 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/internal/durable"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-const cursorFileVersion = 1
+const (
+	cursorFileVersion    = 1
+	retryWarningInterval = 30 * time.Second
+)
 
 // cursorFile is the content of --cursor-file.
 type cursorFile struct {
@@ -84,6 +89,9 @@ func newFeedCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file", "from-slot")
 	isFollowing := command.Flags().Bool("follow", false, "keep listing new transfers until interrupted")
 	flags, isJSON := addQueryFlags(command), addJSONFlag(command)
+
+	warnings := rate.Sometimes{Interval: retryWarningInterval}
+	flags.onRetry = func(err error) { warnings.Do(func() { command.PrintErrln("retrying:", err) }) }
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()

@@ -99,11 +99,12 @@ func (f *peerFlags) openIdentities(c *connection, members []uint64) (identities 
 }
 
 func fetchRegistry(ctx context.Context, nodes *sdk.Pool) (*types.StateCore, error) {
-	return sdk.Call(ctx, nodes, func(client *sdk.Client) (*types.StateCore, error) {
-		manifest, err := nodes.GetVerifier().GetFinalizedManifest(ctx, client)
+	verifier := nodes.GetVerifier()
+	return sdk.CallAt(ctx, nodes, verifier.GetProvedPosition(), func(client *sdk.Client) (*types.StateCore, types.Position, error) {
+		manifest, err := verifier.GetFinalizedManifest(ctx, client)
 		if err != nil {
-			return nil, err
+			return nil, types.Position{}, err
 		}
-		return &manifest.Core, nil
+		return &manifest.Core, manifest.Core.Position, nil
 	})
 }

@@ -14,9 +14,10 @@ import (
 )
 
 // startIncomingGateway returns the command line that asks a gateway whose outgoing lookup gives outgoingCode.
+// Its list is complete unless that code is ErrUnavailable.
 func startIncomingGateway(t *testing.T, f *bankFixture, outgoingCode gatewayapi.Code) string {
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var body any = gatewayapi.Response[[]gatewayapi.Payment]{Data: []gatewayapi.Payment{
+		var body any = gatewayapi.IncomingList{IsComplete: outgoingCode != gatewayapi.ErrUnavailable, Data: []gatewayapi.Payment{
 			{Sender: 1, TransferStatus: sdk.TransferStatus{Status: sdk.StatusRejected, Finalized: true}},
 			{Sender: 2, TransferStatus: sdk.TransferStatus{Status: sdk.StatusSettled, Finalized: true}},
 		}}
@@ -60,5 +61,13 @@ func TestIncomingTransferIsFoundIfTheOutgoingLookupIsInconclusive(t *testing.T) 
 		if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+" --sender 3"); !errors.Is(err, code) {
 			t.Errorf("error=%v for a sender without an incoming transfer, expected %s", err, code)
 		}
+	}
+}
+
+func TestRejectionInAnIncompleteListIsNoResult(t *testing.T) {
+	f := newBankFixture(t)
+	line := startIncomingGateway(t, f, gatewayapi.ErrUnavailable) + " --sender 1"
+	if err := f.executeLine(t.Context(), &bytes.Buffer{}, line); err == nil || getExitStatus(err) != exitFailure {
+		t.Errorf("error=%v, expected exit status %d", err, exitFailure)
 	}
 }

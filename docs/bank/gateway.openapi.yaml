@@ -128,7 +128,7 @@ paths:
                 required: [data, is_complete, finalized_slot, finalized_position, finalized_time, is_current]
                 properties:
                   data: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Payment"}}
-                  is_complete: {type: boolean, description: False if the gateway cannot tell whether there are more. The list then has only settled transfers.}
+                  is_complete: {type: boolean, description: False if the gateway cannot tell whether there are more. A sender may then have settled the UETR after a listed rejection.}
         "404": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/matches:

@@ -124,6 +124,19 @@ func (g *Gateway) getLagLimit() time.Time {
 	return time.Now().Add(-maxLagSlots * time.Duration(g.Config.SlotDurationMs) * time.Millisecond)
 }
 
+// checkReaders fails if the outbox has stopped reading although finality has advanced, which a stall cannot cause.
+func (g *Gateway) checkReaders(ctx context.Context) error {
+	provedSlot := g.Nodes.GetVerifier().GetProvedPosition().GetSlot()
+	if err := g.Outbox.CheckCurrent(ctx, g.getLagLimit()); err != nil {
+		return err
+	}
+	position, err := g.Outbox.GetReadPosition(ctx)
+	if err == nil && position.GetSlot()+maxLagSlots < provedSlot {
+		err = fmt.Errorf("the outbox has read up to slot=%d, but slot=%d is finalized; add a node that is current", position.GetSlot(), provedSlot)
+	}
+	return err
+}
+
 func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
 	if err := g.requireCheckedMember(); err != nil {
 		return err
@@ -138,7 +151,7 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 		err = g.Outbox.CheckSigning(ctx)
 	}
 	if err == nil {
-		err = g.Outbox.CheckCurrent(ctx, g.getLagLimit())
+		err = g.checkReaders(ctx)
 	}
 	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)

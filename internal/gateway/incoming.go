@@ -27,7 +27,7 @@ func (g *Gateway) getIncomingPayments(writer http.ResponseWriter, request *http.
 	if len(listing.Results) == 0 {
 		return err
 	}
-	list := gatewayapi.IncomingList{IsComplete: err == nil, Freshness: listing.Freshness}
+	list := gatewayapi.IncomingList{IsComplete: listing.IsComplete, Freshness: listing.Freshness}
 	for _, result := range listing.Results {
 		list.Data = append(list.Data, g.describePayment(result))
 	}
@@ -141,12 +141,11 @@ func (g *Gateway) buildCreditPage(ctx context.Context, query creditQuery, feedPa
 	return page
 }
 
-// selectCredits keeps the transfers that raised a balance of the member. A transfer to the
-// sending account itself raises none, nor does a claim.
+// selectCredits keeps the bookings that raised a balance of the member. One to the sending account itself raises none.
 func (g *Gateway) selectCredits(feedPage sdk.FeedPage, limit int) gatewayapi.CreditPage {
 	page := gatewayapi.CreditPage{Data: []gatewayapi.Credit{}, NextCursor: feedPage.NextCursor, IsComplete: feedPage.IsComplete}
 	for _, item := range feedPage.Items {
-		if !item.IsIncoming || item.Status != sdk.StatusSettled || item.Sender == item.Recipient || sdk.IsInstantClaim(item.Amount, item.ExpirySlot) {
+		if !item.IsIncoming || !sdk.IsBooking(item.Status, item.Amount) || item.Sender == item.Recipient {
 			continue
 		}
 		if len(page.Data) == limit {

@@ -71,7 +71,7 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment,
 	}
 	match.Payment = new(g.describePayment(actual))
 	switch {
-	case actual.Recipient != claimed.Recipient || actual.Amount != claimed.Amount:
+	case actual.Sender != claimed.Sender || actual.Recipient != claimed.Recipient || actual.Amount != claimed.Amount:
 		match.Outcome = gatewayapi.MatchMismatch
 	case actual.Status != sdk.StatusSettled || actual.Sender == actual.Recipient:
 		match.Outcome = gatewayapi.MatchRejected
@@ -88,6 +88,9 @@ func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.P
 		return result.Sender == claimed.Sender && result.Recipient == claimed.Recipient && result.Amount == claimed.Amount
 	}
 	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender, RequestTime: receivedAt})
+	if errors.Is(err, gatewayapi.ErrPaymentNotFound) && g.Mapping != nil {
+		return g.findMemberTransfer(ctx, claimed, receivedAt, err)
+	}
 	if err != nil {
 		return outbox.Result{}, err
 	}
@@ -100,6 +103,19 @@ func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.P
 		return results[index], nil
 	}
 	return first, err
+}
+
+// findMemberTransfer returns a transfer from another account of the claimed sender's member, or else notFoundError.
+// The mapping may have named that account when the message was paid.
+func (g *Gateway) findMemberTransfer(ctx context.Context, claimed paymentfile.Payment, receivedAt time.Time, notFoundError error) (outbox.Result, error) {
+	results, _ := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, RequestTime: receivedAt}) // It has the final ones after an error too.
+	owners := g.Nodes.GetVerifier().GetOwners()
+	for _, result := range results {
+		if max(result.Sender, claimed.Sender) < owners.GetAccountCount() && owners.GetMember(result.Sender) == owners.GetMember(claimed.Sender) {
+			return result, nil
+		}
+	}
+	return outbox.Result{}, notFoundError
 }
 
 // bindDetails stores the first matching transaction's digest, so that one transfer cannot cover two customers.

@@ -175,3 +175,18 @@ func TestWaitingRequestKeepsItsCursor(t *testing.T) {
 		})
 	}
 }
+
+// The only node that the gateway can still use is behind a proof that it has verified.
+func TestStoppedReadersFailTheHealthCheck(t *testing.T) {
+	runOnNodes(t, 2, func(t *testing.T, network *sdktest.Network) {
+		f := newFixtureWithNodes(t, network, newSingleNodePool(t, network), 1, defaultLimits)
+		time.Sleep(3 * time.Second)
+		network.Nodes[0].SetBehavior(sdktest.Behavior{IsFrozen: true})
+		time.Sleep(2 * maxLagSlots * time.Second)
+		_, err := f.Nodes.GetVerifier().GetFinalizedHeader(t.Context(), network.Nodes[1].NewClient())
+		requireNoError(t, err)
+		f.checkResponse("GET /v1/health", "", 503, "has read")
+		network.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.checkResponse("GET /v1/health", "", 200)
+	})
+}

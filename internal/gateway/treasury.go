@@ -130,7 +130,7 @@ func (g *Gateway) getReceipt(writer http.ResponseWriter, request *http.Request) 
 		filter.Sender = &sender
 	}
 	results, err := g.findPayments(request.Context(), uetr, filter)
-	if err != nil {
+	if len(results) == 0 { // A final result has its receipt, also while further payments cannot be ruled out.
 		return err
 	}
 	if len(results) > 1 {

@@ -216,11 +216,10 @@ func (b *builder) applyChange(statement *paymentfile.Statement, known types.Posi
 	if change.BlockSlot <= b.ToSlot {
 		statement.Closing.Amount += amount
 	}
-	isClaim := change.Transfer != nil && change.Transfer.Amount == 0 && change.Transfer.Sender == change.Transfer.Recipient // It is not a booking.
 	switch {
 	case change.BlockSlot < b.FromSlot:
 		statement.Opening.Amount += amount
-	case change.BlockSlot <= b.ToSlot && !isClaim:
+	case change.BlockSlot <= b.ToSlot:
 		statement.Entries = append(statement.Entries, newEntry(b.config, statement.Account, change))
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -112,26 +111,6 @@ func ExtendHistory(manifests []*Manifest, from types.Position) types.Position {
 		}
 	}
 	return from
-}
-
-// ListRanges returns the continuous ranges that manifests cover together, as far as they start before end, in ascending order.
-func ListRanges(manifests []*Manifest, end types.Position) (ranges []Range) {
-	var files []Range
-	for _, manifest := range manifests {
-		for _, entry := range manifest.Files {
-			files = append(files, entry.Range)
-		}
-	}
-	slices.SortFunc(files, func(a, b Range) int { return a.From.Compare(b.From) })
-	for _, file := range files {
-		switch last := len(ranges) - 1; {
-		case last >= 0 && !ranges[last].End.IsBefore(file.From):
-			ranges[last].End = types.MaxPosition(ranges[last].End, file.End)
-		case file.From.IsBefore(end):
-			ranges = append(ranges, file)
-		}
-	}
-	return ranges
 }
 
 // VisitFile passes the index and the content of a file of the first location to visit. It does not use the copy of the index.

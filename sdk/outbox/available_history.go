@@ -28,22 +28,40 @@ func (e *environment) visitAvailable(
 		if !exists || part.IsEmpty() {
 			return failure
 		}
-		err := e.callNodeAt(ctx, getLastRead(part.End), func(client *sdk.Client) (types.Position, error) {
-			finalized, err := read(client, part)
-			if !errors.Is(err, sdk.ErrHistoryUnavailable) {
-				return finalized, err
-			}
-			// To prove that no block precedes the node's first one needs its parent, which the node may have pruned.
-			headers, _ := client.GetHeaders(ctx, part.From, 1) // After a failure, err says what is missing.
-			if len(headers) == 0 || !headers[0].Header.Position.IsAfter(part.From) || !headers[0].Header.Position.IsBefore(part.End) {
-				return finalized, err
-			}
-			return read(client, sdk.PositionRange{From: headers[0].Header.Position, End: part.End})
-		})
+		err := e.callNodeAt(ctx, getLastRead(part.End), func(client *sdk.Client) (types.Position, error) { return read(client, part) })
+		if errors.Is(err, sdk.ErrHistoryUnavailable) && !errors.Is(err, sdk.ErrArchiveUnreadable) {
+			err = e.callNodeAt(ctx, getLastRead(part.End), func(client *sdk.Client) (types.Position, error) {
+				// To prove that no block precedes a node's first one may need its parent, which no node has.
+				headers, err := client.GetHeaders(ctx, part.From, 1)
+				if len(headers) == 0 {
+					return types.Position{}, err
+				}
+				rest := sdk.PositionRange{From: types.MaxPosition(part.From, headers[0].Header.Position), End: part.End}
+				if rest.IsEmpty() {
+					return rest.From, nil
+				}
+				return read(client, rest)
+			})
+		}
 		if failure == nil && !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
 			failure = err
 		}
 		unread.From = part.End
 	}
 	return context.Cause(ctx)
+}
+
+// hasNewBlocks reports whether current lists a position of gap that previous does not.
+func hasNewBlocks(previous, current sdk.History, gap sdk.PositionRange) bool {
+	for {
+		part, exists := current.FindNextAvailable(gap.From)
+		if !exists || !part.From.IsBefore(gap.End) {
+			return false
+		}
+		known, exists := previous.FindNextAvailable(part.From)
+		if !exists || known.From.IsAfter(part.From) {
+			return true
+		}
+		gap.From = types.MinPosition(part.End, known.End)
+	}
 }

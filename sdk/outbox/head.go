@@ -3,8 +3,10 @@ package outbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -13,7 +15,14 @@ import (
 const (
 	// maxBranchLength is 27 hours without finality, which has one block a slot. Beyond it, payments stay pending until they are final.
 	maxBranchLength = 16_384
+	// maxForeignTransfers of the followed members, about 90 MB, may be in a branch beside those of the queued payments and their claims.
+	maxForeignTransfers = types.MaxTransfers
+	// A branch may have the transfers of one full block for each slot up to the clock's, and for extraBranchSlots.
+	extraBranchSlots = 4
 )
+
+// errLargeBranch reports a head that is forged, or else follows a long stall under load.
+var errLargeBranch = errors.New("the unfinalized blocks are too large")
 
 // headReader applies the current node's unfinalized blocks to the queues. None of them is proved.
 type headReader struct {
@@ -33,6 +42,9 @@ type headReader struct {
 	// The roots of the latest head event, or zero, and of the latest finalized_block event.
 	announcedHead, announcedFinalized atomic.Pointer[types.Root]
 
+	// refusedParent is the finalized block after which no node had a branch within the limits. Only task uses it.
+	refusedParent types.Root
+
 	// branch has the blocks after the latest finalized one that was read, up to block. Only the loop may use the two.
 	branch []*blockView
 	block  sdk.BlockID
@@ -43,12 +55,15 @@ type headReader struct {
 func (h *headReader) readHead(ctx context.Context) error {
 	var members memberSet
 	var finalized sdk.BlockID
-	err := h.updateState(ctx, func() { members, finalized = h.outgoing.followed, h.outgoing.finalized })
-	if err != nil || finalized.Root == (types.Root{}) {
-		return err // handleReadEnd calls for the head again.
+	var maxKeptCount int
+	err := h.updateState(ctx, func() {
+		members, finalized, maxKeptCount = h.outgoing.followed, h.outgoing.finalized, maxForeignTransfers+2*len(h.payments.entries)
+	})
+	if err != nil || finalized.Root == (types.Root{}) || finalized.Root == h.refusedParent {
+		return err // handleReadEnd, or the next event, calls for the head again.
 	}
 	_, err = sdk.Call(ctx, h.nodes, func(client *sdk.Client) (struct{}, error) {
-		branch, isFound, err := h.readBranch(ctx, client, finalized, &members)
+		branch, isFound, err := h.readBranch(ctx, client, finalized, &members, maxKeptCount)
 		if apiError, ok := errors.AsType[*sdk.Error](err); ok && apiError.Code != sdk.ErrRateLimited {
 			return struct{}{}, nil // The node is not ready, or has left that head. Another event will come.
 		}
@@ -58,12 +73,17 @@ func (h *headReader) readHead(ctx context.Context) error {
 		h.outgoing.views.setViews(branch)
 		return struct{}{}, h.updateState(ctx, func() { h.setBranch(branch) })
 	})
+	if errors.Is(err, errLargeBranch) {
+		h.refusedParent = finalized.Root
+		h.warnings.addWarning("payments stay pending until they are final", err)
+		return nil
+	}
 	return err
 }
 
-// readBranch returns the blocks after finalized, oldest first, if the head descends from it.
+// readBranch returns the blocks after finalized, oldest first, if the head descends from it. Their views have at most maxKeptCount transfers.
 func (h *headReader) readBranch(
-	ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet,
+	ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet, maxKeptCount int,
 ) (branch []*blockView, isFound bool, err error) {
 	var root types.Root
 	if announced := h.announcedHead.Swap(nil); announced != nil {
@@ -78,17 +98,29 @@ func (h *headReader) readBranch(
 	}
 	cached := h.outgoing.views.listViews(finalized.Position.GetSuccessor(), members)
 	var runs [][]*blockView // Newest first.
-	length, hasRefreshedOwners := 0, false
+	length, keptCount, downloadedCount, hasRefreshedOwners := 0, 0, 0, false
+	slotCount := max(h.options.Config.SlotAt(time.Now().UnixMilli())-int64(finalized.Position.GetSlot()), 0) + extraBranchSlots
 	for root != finalized.Root && length <= maxBranchLength {
 		run := cutAfterBlock(cached, root)
 		if len(run) > 0 {
 			cached = nil
 		} else {
-			view, err := h.readView(ctx, client, root, members, &hasRefreshedOwners)
-			if err != nil || !view.id.Position.IsAfter(finalized.Position) {
+			block, err := h.verifier.GetBlock(ctx, client, root)
+			if err != nil || !block.Position.IsAfter(finalized.Position) {
 				return nil, false, err
 			}
-			run = []*blockView{view}
+			view, err := h.buildView(ctx, client, block, members, &hasRefreshedOwners)
+			if err != nil {
+				return nil, false, err
+			}
+			run, downloadedCount = []*blockView{view}, downloadedCount+len(block.Body.Transfers)
+		}
+		for _, view := range run {
+			keptCount += len(view.transfers)
+		}
+		if keptCount > maxKeptCount || int64(downloadedCount) > slotCount*types.MaxTransfers {
+			return nil, false, fmt.Errorf("%s: %w: they have %d transfers of the members and %d new ones, expected at most %d and %d",
+				client.URL(), errLargeBranch, keptCount, downloadedCount, maxKeptCount, slotCount*types.MaxTransfers)
 		}
 		runs, length, root = append(runs, run), length+len(run), run[0].parentRoot
 	}
@@ -111,11 +143,7 @@ func cutAfterBlock(branch []*blockView, root types.Root) []*blockView {
 	return nil
 }
 
-func (h *headReader) readView(ctx context.Context, client *sdk.Client, root types.Root, members *memberSet, hasRefreshedOwners *bool) (*blockView, error) {
-	block, err := h.verifier.GetBlock(ctx, client, root)
-	if err != nil {
-		return nil, err
-	}
+func (h *headReader) buildView(ctx context.Context, client *sdk.Client, block sdk.Block, members *memberSet, hasRefreshedOwners *bool) (*blockView, error) {
 	view := h.outgoing.views.buildView(block, h.verifier.GetOwners(), members)
 	if view.isComplete || *hasRefreshedOwners {
 		return view, nil

@@ -17,7 +17,13 @@ const (
 	hintPageSize = 1000
 	// maxUnmatchedBlocks in a row without a missing transfer make the outbox consult the feed again.
 	maxUnmatchedBlocks = 8
+	// maxExcessPages is how many more pages of a feed than slots may pass without a missing transfer. Beyond that, the blocks cost less.
+	maxExcessPages = 64
+	// denseFeedBlocks are read in place of such a feed.
+	denseFeedBlocks = 256
 )
+
+var errDenseFeed = errors.New("the feed does not advance")
 
 // nonceRange is the part of an account's finalized transfers that the outbox has not read.
 type nonceRange struct{ next, end uint64 }
@@ -27,6 +33,8 @@ type missingHistory struct {
 	member      uint64
 	first, last types.Position
 	ranges      map[uint64]nonceRange // By sender.
+	// acceptsDenseFeed is set once every node has failed, one of them with errDenseFeed. The member may have that many transfers.
+	acceptsDenseFeed bool
 }
 
 // updateRange compares a sender's range with its finalized nonce. The loop calls it.
@@ -153,13 +161,19 @@ func (r *outgoingReader) readEveryBlock(ctx context.Context, first, last types.P
 
 // readMissingHistory fails unless it finds every missing transfer.
 func (r *outgoingReader) readMissingHistory(ctx context.Context, missing *missingHistory, members *memberSet) error {
-	return r.callNode(ctx, func(client *sdk.Client) error {
+	read := func(client *sdk.Client) error {
 		err := r.readHintedBlocks(ctx, client, missing, members)
 		if err == nil && len(missing.ranges) > 0 {
 			err = fmt.Errorf("API-FEED-1: the feed of member=%d at %s omits finalized transfers of %d accounts", missing.member, client.URL(), len(missing.ranges))
 		}
 		return err
-	})
+	}
+	err := r.callNode(ctx, read)
+	if errors.Is(err, errDenseFeed) {
+		missing.acceptsDenseFeed = true
+		err = r.callNode(ctx, read)
+	}
+	return err
 }
 
 // readHintedBlocks uses the node's feed only to find blocks. It takes the transfers from the proved blocks.
@@ -179,6 +193,9 @@ func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Clien
 		if errors.Is(err, sdk.ErrHistoryUnavailable) { // An archive has no feed.
 			unmatchedLimit, err = math.MaxInt, client.CheckArchived(ctx, next, err)
 		}
+		if errors.Is(err, errDenseFeed) && missing.acceptsDenseFeed {
+			unmatchedLimit, err = denseFeedBlocks, nil
+		}
 		if err == nil && !next.IsAfter(missing.last) {
 			next, err = r.readMatchingBlocks(ctx, client, missing, members, next, unmatchedLimit)
 		}
@@ -188,7 +205,11 @@ func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Clien
 
 // findHintedBlock returns the first position from from on at which the feed lists a missing transfer, or one after missing.last.
 func (r *outgoingReader) findHintedBlock(ctx context.Context, client *sdk.Client, missing *missingHistory, from types.Position) (types.Position, error) {
-	for page := (sdk.FeedPage{NextCursor: r.verifier.NewCursor(from)}); !page.IsComplete && !page.NextCursor.Position.IsAfter(missing.last); {
+	page := sdk.FeedPage{NextCursor: sdk.Cursor{Position: from}} // Nodes of version 0.3.0 refuse a cursor with a chain's id.
+	for pageCount := uint64(0); !page.IsComplete && !page.NextCursor.Position.IsAfter(missing.last); pageCount++ {
+		if reached := page.NextCursor.Position; pageCount >= maxExcessPages+reached.GetSlot()-from.GetSlot() {
+			return reached, fmt.Errorf("%s: %w: %d pages lead only from position=%d to %d", client.URL(), errDenseFeed, pageCount, from, reached)
+		}
 		var err error
 		page, err = client.GetFeedPage(ctx, missing.member, page.NextCursor, hintPageSize)
 		if err != nil {
@@ -238,9 +259,9 @@ func (r *outgoingReader) readMatchingBlocks(
 	return next, err
 }
 
-// readAccountHistory reads the transfers of sender that a node reports to be finalized and the file lacks.
+// readAccountHistory reads the transfers of sender that a node proves to be finalized and the file lacks.
 func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) error {
-	finalized, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(ctx, sender) })
+	finalized, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.Account, error) { return r.verifier.GetAccount(ctx, client, sender) })
 	if err == nil && sender >= r.verifier.GetOwners().GetAccountCount() {
 		err = r.refreshOwners(ctx) // In a file of format version 1 the member is unverified.
 	}
@@ -252,7 +273,7 @@ func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) 
 	var members memberSet
 	var isUnread bool
 	readState := func() {
-		missing.member = r.getMember(sender) // finalized.Member is not proved.
+		missing.member = r.getMember(sender)
 		r.followMember(missing.member)
 		stored, members = r.store.FindAccount(sender), r.followed
 		isUnread = !r.store.GetMember(missing.member).NextOutgoing.IsAfter(finalized.Position)

@@ -114,7 +114,8 @@ func (r *incomingReader) readBlocks(ctx context.Context, client *sdk.Client, fin
 			return unread.From, err
 		}
 		view := newBlockView(block, func(transfer *types.Transfer, result uint8) bool {
-			return types.IsInRecipientFeed(result) && members[owners.GetMember(transfer.Recipient)] && !members[owners.GetMember(transfer.Sender)]
+			hasExpired := result == types.ResultExpired && transfer.Amount > 0 && transfer.Recipient < owners.GetAccountCount() // No feed lists it as incoming.
+			return (types.IsInRecipientFeed(result) || hasExpired) && members[owners.GetMember(transfer.Recipient)] && !members[owners.GetMember(transfer.Sender)]
 		})
 		if err := r.updateState(ctx, func() { r.storeView(view, unread.From) }); err != nil {
 			return unread.From, err

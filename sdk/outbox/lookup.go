@@ -32,6 +32,16 @@ func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 	return err
 }
 
+// GetReadPosition returns the position of the block up to which the outgoing and incoming transfers of Options.Members are read, apart from gaps.
+func (o *Outbox) GetReadPosition(ctx context.Context) (types.Position, error) {
+	var coverage sdk.Coverage
+	err := o.updateState(ctx, func() { coverage = o.incoming.restrictCoverage(o.outgoing.getCoverage(o.options.Members, time.Time{}, nil)) })
+	if err != nil {
+		return types.Position{}, err
+	}
+	return coverage.FinalizedPosition, nil
+}
+
 // Filter selects among the payments with one UETR. The zero value selects all.
 type Filter struct {
 	// IsOutgoing and IsIncoming, if set, must be set in the Result.
@@ -54,8 +64,8 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) ([]Result, error) {
 }
 
 // LookupFiltered is Lookup for the payments that filter selects. It needs only the history that could have one.
-// With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first. If it then
-// cannot tell whether there are more, it returns the settled ones that it knows together with the error.
+// With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first. If it
+// cannot tell whether there are more payments, and those that it knows are final, it returns them together with the error.
 func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) ([]Result, error) {
 	listing, err := o.ListPayments(ctx, uetr, filter)
 	return listing.Results, err
@@ -64,6 +74,8 @@ func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) (
 // Listing has the payments of a lookup.
 type Listing struct {
 	Results []Result
+	// IsComplete is false after an error, and if a block that every node has pruned may have a further payment.
+	IsComplete bool
 	// Freshness tells up to which block the chain was searched.
 	Freshness sdk.Freshness
 }
@@ -78,7 +90,7 @@ func (o *Outbox) ListPayments(ctx context.Context, uetr UETR, filter Filter) (Li
 	if err == nil && s.synced != nil {
 		err = o.waitForSync(ctx, s.synced)
 	}
-	listing := Listing{Results: s.settledIncoming, Freshness: o.nodes.GetFreshness(s.searchedPosition, s.requestTime)}
+	listing := Listing{Results: s.finalResults, IsComplete: err == nil && !s.hasIgnoredGap, Freshness: o.nodes.GetFreshness(s.searchedPosition, s.requestTime)}
 	switch {
 	case err != nil:
 		return listing, fmt.Errorf("uetr=%s: %w", uetr, err)
@@ -100,16 +112,16 @@ type search struct {
 
 	results  []Result
 	coverage sdk.Coverage
-	// settledIncoming and searchedPosition are copies that the loop never touches, so they are valid after a cancellation.
-	settledIncoming  []Result
+	// finalResults and searchedPosition are copies that the loop never touches, so they are valid after a cancellation.
+	finalResults     []Result
 	searchedPosition types.Position
 	// synced, unless nil, is closed when a queued payment among results is durable.
 	synced <-chan struct{}
 	// finalizedNonce is that of such a payment's sender.
 	finalizedNonce uint64
 	// hasUnknownOwner is set if the direction of a payment is uncertain.
-	hasUnknownOwner                       bool
-	hasMembers, hasOutgoingGap, isCurrent bool
+	hasUnknownOwner                                      bool
+	hasMembers, hasOutgoingGap, hasIgnoredGap, isCurrent bool
 }
 
 func (s *search) refreshResults(ctx context.Context) error {
@@ -117,8 +129,8 @@ func (s *search) refreshResults(ctx context.Context) error {
 	if err == nil && s.hasMembers {
 		s.searchedPosition = s.coverage.FinalizedPosition
 	}
-	if err == nil && s.filter.IsIncoming && s.hasSettledResult() {
-		s.settledIncoming = slices.DeleteFunc(slices.Clone(s.results), func(result Result) bool { return result.Status != sdk.StatusSettled })
+	if err == nil && !slices.ContainsFunc(s.results, func(result Result) bool { return !result.Finalized }) {
+		s.finalResults = slices.Clone(s.results)
 	}
 	return err
 }
@@ -188,7 +200,7 @@ func (s *search) searchChain(ctx context.Context) error {
 	err = s.nodes.CheckAbsence(ctx, s.coverage)
 	// Pruned blocks must not hide every later incoming payment for good.
 	if errors.Is(err, sdk.ErrHistoryUnavailable) && s.hasSettledResult() && (s.filter.IsIncoming || !s.hasOutgoingGap) {
-		s.coverage.Gaps = nil
+		s.coverage.Gaps, s.hasIgnoredGap = nil, true
 		err = s.nodes.CheckAbsence(ctx, s.coverage)
 	}
 	return err

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
-	"puddlewick.example/puddlewick/sdk/archive"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/legacy"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
@@ -35,9 +35,9 @@ func (a gapAttempt) isConfirmed() bool { return a.isFinal() && a.history.HasOwnN
 
 // isOutdatedBy reports whether an attempt with history could have another outcome.
 func (a gapAttempt) isOutdatedBy(history sdk.History, retryInterval time.Duration) bool {
-	hasGrown := history.EarliestSlot < a.history.EarliestSlot
+	hasGrown := hasNewBlocks(a.history, history, a.gap)
 	switch {
-	case history.EarliestSlot == math.MaxUint64:
+	case history.EarliestNodeSlot == math.MaxUint64:
 		return false
 	case history.IsFinal():
 		return hasGrown || !a.isFinal() || history.HasOwnNode && !a.isConfirmed()
@@ -99,15 +99,13 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 	missing.first = remaining.From
 	err = r.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		archiveError := r.readArchivedRanges(ctx, missing, members, history.ArchivedRanges)
+		var failure error
+		remaining, failure = r.readAvailableHistory(ctx, missing, members, state.OutgoingGap, history)
 		if errors.Is(err, sdk.ErrArchiveUnreadable) {
-			archiveError = err
+			failure = err
 		}
-		r.reportGapError(ctx, archiveError)
-		history.Failure = cmp.Or(history.Failure, archiveError) // The gap is then not confirmed, and is attempted again.
-		remaining, err = sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.PositionRange, error) {
-			return r.readRemainingHistory(ctx, client, missing, members, state.OutgoingGap, history)
-		})
+		r.reportGapError(ctx, failure)
+		history.Failure, err = cmp.Or(history.Failure, failure), context.Cause(ctx) // The gap is then not confirmed, and is attempted again.
 	}
 	if err != nil {
 		return err
@@ -139,50 +137,92 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 	return r.readGap(ctx, state, history, members)
 }
 
-// readArchivedRanges reads each of ranges up to its next gap, which is no error.
-func (r *outgoingReader) readArchivedRanges(ctx context.Context, missing *missingHistory, members *memberSet, ranges []archive.Range) error {
-	for _, archived := range ranges {
-		err := r.callNode(ctx, func(client *sdk.Client) (err error) {
-			missing.first, err = findFirstBlock(ctx, client, archived.From)
-			if err != nil {
-				return err
-			}
-			return r.readHintedBlocks(ctx, client, missing, members)
-		})
-		if err != nil && (!errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrArchiveUnreadable)) {
-			return err
-		}
-	}
-	return nil
-}
-
-// readRemainingHistory reads what the nodes still keep of gap, and returns the rest of it.
-func (r *outgoingReader) readRemainingHistory(
-	ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, gap sdk.PositionRange, history sdk.History,
-) (_ sdk.PositionRange, err error) {
-	missing.first, err = findFirstBlock(ctx, client, types.NewPlainPosition(history.EarliestSlot))
-	if err == nil {
-		err = r.readHintedBlocks(ctx, client, missing, members)
-	}
-	if !history.IsFinal() {
+// readAvailableHistory takes the missing transfers from the file's records and from every range that a source has. It returns the rest of gap.
+func (r *outgoingReader) readAvailableHistory(
+	ctx context.Context, missing *missingHistory, members *memberSet, gap sdk.PositionRange, history sdk.History,
+) (sdk.PositionRange, error) {
+	stored, err := r.listRecordsAfterGap(ctx, missing)
+	if err != nil {
 		return gap, err
 	}
-	// The nonces do not show whether a missing transfer is in a pruned block, or was omitted from the feed.
-	for next := types.MaxPosition(missing.first, gap.From); err == nil && len(missing.ranges) > 0 && next.IsBefore(gap.End); {
-		next, err = r.readMatchingBlocks(ctx, client, missing, members, next, maxUnmatchedBlocks)
+	var lastRun sdk.PositionRange // Every block in it was read.
+	readPart := func(client *sdk.Client, part sdk.PositionRange) (types.Position, error) {
+		finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
+		if err == nil {
+			stored, err = r.advanceOverRecords(ctx, missing, stored)
+		}
+		if err != nil || finalized.Position.IsBefore(getLastRead(part.End)) {
+			return finalized.Position, err
+		}
+		if !history.IsFinal() || !part.From.IsBefore(gap.End) {
+			window := *missing
+			window.first, window.last, window.acceptsDenseFeed = part.From, getLastRead(part.End), true
+			return finalized.Position, r.readHintedBlocks(ctx, client, &window, members)
+		}
+		// The nonces do not show whether a missing transfer is in a pruned block, or was omitted from the feed.
+		for next := part.From; err == nil && len(missing.ranges) > 0 && next.IsBefore(part.End); {
+			next, err = r.readMatchingBlocks(ctx, client, missing, members, next, maxUnmatchedBlocks)
+		}
+		if err == nil && lastRun.End != part.From {
+			lastRun = part
+		} else if err == nil {
+			lastRun.End = part.End
+		}
+		return finalized.Position, err
 	}
-	gap.End = types.MinPosition(gap.End, types.MaxPosition(missing.first, gap.From.GetSuccessor()))
-	return gap, err
+	failure := r.visitAvailable(ctx, history, gap, readPart)
+	_, err = r.advanceOverRecords(ctx, missing, stored)
+	if err == nil && len(missing.ranges) > 0 {
+		err = r.visitAvailable(ctx, history, sdk.PositionRange{From: gap.End, End: missing.last.GetSuccessor()}, readPart)
+	}
+	if lastRun.End == gap.End {
+		gap.End = types.MaxPosition(lastRun.From, gap.From.GetSuccessor())
+	}
+	return gap, cmp.Or(failure, err)
 }
 
-// findFirstBlock returns the position of the node's first block from from on. To prove that
-// no block lies between the two needs its parent, which the node may have pruned.
-func findFirstBlock(ctx context.Context, client *sdk.Client, from types.Position) (types.Position, error) {
-	headers, err := client.GetHeaders(ctx, from, 1)
-	if len(headers) == 0 {
-		return from, err
+// listRecordsAfterGap scans the file for the missing transfers that it has recorded without advancing a nonce, in the order of the chain.
+// The nodes may have pruned their blocks since.
+func (r *outgoingReader) listRecordsAfterGap(ctx context.Context, missing *missingHistory) (records []storage.Record, err error) {
+	var scanner *storage.Scanner
+	if err := r.updateState(ctx, func() { scanner = r.store.NewScanner(r.store.GetFile().(monitoredFile).File) }); err != nil {
+		return nil, err
 	}
-	return types.MaxPosition(from, headers[0].Header.Position), nil
+	err = scanner.VisitChanges(func(change storage.Change) error {
+		for _, record := range change.Records {
+			if nonces, exists := missing.ranges[record.Sender]; exists && record.ID.Nonce() >= nonces.next {
+				records = append(records, record)
+			}
+		}
+		return context.Cause(ctx)
+	})
+	slices.SortStableFunc(records, func(a, b storage.Record) int {
+		return cmp.Or(a.Block.Position.Compare(b.Block.Position), cmp.Compare(a.Index, b.Index))
+	})
+	return records, err
+}
+
+// advanceOverRecords advances each sender's finalized nonce over the records that continue it, and returns those after a missing transfer.
+func (r *outgoingReader) advanceOverRecords(ctx context.Context, missing *missingHistory, records []storage.Record) ([]storage.Record, error) {
+	var rest []storage.Record
+	err := r.updateState(ctx, func() {
+		writer := r.store.NewRecordWriter(0)
+		for _, record := range records {
+			switch nonce := r.store.FindAccount(record.Sender).FinalizedNonce; {
+			case record.ID.Nonce() > nonce:
+				rest = append(rest, record)
+			case record.ID.Nonce() == nonce:
+				record.AdvancesNonce = true
+				writer.PutRecord(record)
+				missing.updateRange(r.store, record.Sender)
+			}
+		}
+		writer.Flush()
+	})
+	if err != nil {
+		return records, err
+	}
+	return rest, nil
 }
 
 // closeGap removes the gap of initial, whose accounts have a record for every transfer before from. It first

@@ -11,7 +11,7 @@ import (
 // backfillRetryDelay keeps callers from repeating a download that fails because the nodes have pruned the day's start.
 const backfillRetryDelay = time.Minute
 
-// Totals sums settled transfers, issuances and redemptions, in minor units. Changes of zero are not counted.
+// Totals sums settled transfers, issuances and redemptions, in minor units.
 type Totals struct {
 	Credits, Debits, CreditCount, DebitCount uint64
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http2"
@@ -92,7 +93,18 @@ func (c *Client) GetPayment(ctx context.Context, uetr sdk.UETR, wait Wait) (Paym
 // GetIncomingPayments returns the finalized transfers to the member that have uetr, or ErrPaymentNotFound.
 // A list of only settled ones may be incomplete.
 func (c *Client) GetIncomingPayments(ctx context.Context, uetr sdk.UETR) ([]Payment, error) {
-	return fetchData[[]Payment](ctx, c, http.MethodGet, "/v1/incoming/"+uetr.String(), nil)
+	var list IncomingList
+	err := c.sendRequest(ctx, http.MethodGet, "/v1/incoming/"+uetr.String(), nil, &list)
+	if !list.IsComplete {
+		list.Data = slices.DeleteFunc(list.Data, func(payment Payment) bool { return payment.Status != sdk.StatusSettled })
+	}
+	if err == nil && len(list.Data) == 0 {
+		err = NewError(ErrUnavailable, "no transfer with uetr=%s is known to have settled, but the gateway cannot rule one out", uetr)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("gateway %s: %w", c.baseURL, err)
+	}
+	return list.Data, nil
 }
 
 // GetSenderPayment is GetPayment for one sending account.

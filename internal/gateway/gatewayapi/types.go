@@ -55,7 +55,7 @@ type Credit struct {
 // IncomingList has the finalized transfers to the member with one UETR.
 type IncomingList struct {
 	Data []Payment `json:"data"`
-	// IsComplete is false if the gateway cannot tell whether there are more. Data then has only settled ones.
+	// IsComplete is false if the gateway cannot tell whether there are more. A sender may then have settled the UETR after a listed rejection.
 	IsComplete bool `json:"is_complete"`
 	// Freshness tells up to which block a complete list has every transfer.
 	sdk.Freshness

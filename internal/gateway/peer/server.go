@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ func (e *Endpoint) serveConnection(ctx, handshakeContext context.Context, socket
 	if err := secured.HandshakeContext(handshakeContext); err != nil {
 		return err
 	}
-	share := e.getQuota(caller)
+	share, certificate := e.getQuota(caller), secured.ConnectionState().PeerCertificates[0] // A request with the scheme http has no TLS.
 	if !share.connections.TryAcquire(1) {
 		return fmt.Errorf("member=%d has %d connections, which is the limit", caller.Member, maxMemberConnectionCount)
 	}
@@ -141,7 +142,7 @@ func (e *Endpoint) serveConnection(ctx, handshakeContext context.Context, socket
 		Context:    WithCaller(ctx, caller),
 		BaseConfig: &http.Server{MaxHeaderBytes: maxHeaderBytes, ReadTimeout: transferTimeout, ErrorLog: log.New(errorLog{e}, "", 0)},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if failure := e.serveRequest(writer, request, share, handler); failure != nil {
+			if failure := e.serveRequest(writer, request, certificate, share, handler); failure != nil {
 				writer.Header().Set("Content-Type", "application/json")
 				writer.WriteHeader(failure.HTTPStatus)
 				_ = json.NewEncoder(writer).Encode(failure) // It fails only if the caller has disconnected.
@@ -152,12 +153,12 @@ func (e *Endpoint) serveConnection(ctx, handshakeContext context.Context, socket
 }
 
 // serveRequest returns an error instead of calling handler.
-func (e *Endpoint) serveRequest(writer http.ResponseWriter, request *http.Request, share *quota, handler http.Handler) *gatewayapi.Error {
+func (e *Endpoint) serveRequest(writer http.ResponseWriter, request *http.Request, certificate *x509.Certificate, share *quota, handler http.Handler) *gatewayapi.Error {
 	caller := GetCaller(request.Context())
 	if !share.limiter.Allow() {
 		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "member=%d exceeds %d requests a second", caller.Member, e.options.Rate)
 	}
-	member, err := e.registry.authenticateMember(request.TLS.PeerCertificates[0])
+	member, err := e.registry.authenticateMember(certificate)
 	if errors.Is(err, errNoRegistry) {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	}
