@@ -96,6 +96,7 @@ func (b *bank) enqueueRows(ctx context.Context) {
 			err := b.outbox.Submit(ctx, b.addEntries(batch))
 			if err != nil && ctx.Err() == nil {
 				b.addProblem(fmt.Errorf("the outbox of member=%d refused rows from row=%d: %w", b.member, batch[0].number, err))
+				b.stop() // Those rows can get no result, so the run has failed.
 			}
 		}
 	}

@@ -22,7 +22,7 @@ import (
 
 // runLoad sends about 200 transfers in 10 slots of a simulated clock. Member m uses node m mod 3 first.
 func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int),
-	configure func(*sdktest.Network, *Options)) (report *Report, network *sdktest.Network) {
+	configure func(*sdktest.Network, *Options), edits ...func(Prepared)) (report *Report, network *sdktest.Network) {
 	synctest.Test(t, func(t *testing.T) {
 		network = sdktest.NewNetwork(1, 3)
 		options := Options{Chain: network.Chain, Verifier: network.NewPool(0, network).GetVerifier(),
@@ -44,7 +44,14 @@ func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int),
 			t.Fatal(err)
 		}
 		defer network.RunSlots(func(slot int) { onSlot(network, slot) })()
-		report, err = Run(t.Context(), source, options)
+		prepared, err := Prepare(t.Context(), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, edit := range edits {
+			edit(prepared)
+		}
+		report, err = prepared.Run(t.Context(), source)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -266,5 +273,20 @@ func TestProgressIsReportedWhenTheRunEnds(t *testing.T) {
 	})
 	if last.Finalized != report.Transfers.Submitted {
 		t.Errorf("last progress=%+v, expected %d finalized transfers", last, report.Transfers.Submitted)
+	}
+}
+
+func TestRefusedRowsEndTheRun(t *testing.T) {
+	lastSlot := 0
+	report, _ := runLoad(t, func(network *sdktest.Network, slot int) {
+		lastSlot = slot
+		network.Advance()
+	}, nil, func(prepared Prepared) {
+		if err := prepared.banks[0].outbox.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	if problems := strings.Join(report.Problems, "\n"); !strings.Contains(problems, "refused rows") || lastSlot > 5 {
+		t.Errorf("problems=%.300q after slot=%d, expected the refusal within 5 slots", problems, lastSlot)
 	}
 }
