@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,13 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-const peerDirectoryName = "gateways"
+const (
+	peerDirectoryName = "gateways"
+	// stallSlotCount slots after the proved state's, a whole slot has passed without finality, and the heads may have other revocations.
+	stallSlotCount = 2
+	// registryNodeTimeout ends before the endpoint's timeout, so that a node which withholds its state counts as failed.
+	registryNodeTimeout = 5 * time.Second
+)
 
 // peerFlags connect a gateway to those of other members.
 type peerFlags struct {
@@ -53,6 +60,12 @@ func (f *peerFlags) openEndpoint(c *connection, gatewayOptions gateway.Options) 
 		GenesisRoot: c.network.GenesisRoot, Rate: int(f.rate), Logger: gatewayOptions.Logger,
 		DirectoryPath: cmp.Or(f.directoryPath, filepath.Join(cmp.Or(c.devnetPath, c.networkPath), peerDirectoryName)),
 		FetchRegistry: func(ctx context.Context) (*types.StateCore, error) { return fetchRegistry(ctx, nodes) },
+		FetchHeads: func(ctx context.Context, position types.Position) ([]*types.StateCore, error) {
+			if c.network.Config.SlotAt(time.Now().UnixMilli()) < int64(position.GetSlot())+stallSlotCount {
+				return nil, nil
+			}
+			return fetchHeads(ctx, nodes)
+		},
 	}
 	options.Identities, err = f.openIdentities(c, gatewayOptions.Members)
 	if err != nil {
@@ -101,10 +114,26 @@ func (f *peerFlags) openIdentities(c *connection, members []uint64) (identities 
 func fetchRegistry(ctx context.Context, nodes *sdk.Pool) (*types.StateCore, error) {
 	verifier := nodes.GetVerifier()
 	return sdk.CallAt(ctx, nodes, verifier.GetProvedPosition(), func(client *sdk.Client) (*types.StateCore, types.Position, error) {
+		ctx, cancel := context.WithTimeout(ctx, registryNodeTimeout)
+		defer cancel()
 		manifest, err := verifier.GetFinalizedManifest(ctx, client)
 		if err != nil {
 			return nil, types.Position{}, err
 		}
 		return &manifest.Core, manifest.Core.Position, nil
 	})
+}
+
+func fetchHeads(ctx context.Context, nodes *sdk.Pool) ([]*types.StateCore, error) {
+	heads := sdk.CallSample(ctx, nodes, func(ctx context.Context, client *sdk.Client) (types.StateCore, error) {
+		manifest, err := client.GetManifest(ctx, sdk.Head)
+		if err != nil {
+			return types.StateCore{}, err
+		}
+		return manifest.Core, nil
+	})
+	if len(heads) == 0 {
+		return nil, errors.New("finality has stalled, and no node has served its head state")
+	}
+	return heads, nil
 }

@@ -32,3 +32,21 @@ func TestRegistryIsNotOlderThanAVerifiedProof(t *testing.T) {
 		t.Errorf("error=%v, expected the registry at position=%d from the other node", err, network.GetFinalizedPosition())
 	}
 }
+
+func TestHeadsComeFromEveryNodeThatAnswers(t *testing.T) {
+	network := sdktest.NewNetwork(1, 3)
+	network.AddBlock()
+	nodes := network.NewPool(0, network)
+	for downCount := range len(network.Nodes) + 1 {
+		for _, node := range network.Nodes[:downCount] {
+			node.SetBehavior(sdktest.Behavior{IsDown: true})
+		}
+		heads, err := fetchHeads(t.Context(), nodes)
+		if len(heads) != len(network.Nodes)-downCount || (err == nil) != (len(heads) > 0) {
+			t.Fatalf("head_count=%d error=%v with down_count=%d, expected the other nodes' heads", len(heads), err, downCount)
+		}
+		if err == nil && !heads[0].Position.IsAfter(network.GetFinalizedPosition()) {
+			t.Errorf("position=%d, expected the unfinalized block's", heads[0].Position)
+		}
+	}
+}

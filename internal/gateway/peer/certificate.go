@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -55,6 +56,23 @@ func (e *Endpoint) reloadCertificates() (err error) {
 			current.Store(next)
 		}
 		err = errors.Join(err, buildError)
+	}
+	return err
+}
+
+// CheckCredential returns an error if other gateways would refuse this one's credential of member, or if it cannot check theirs.
+// After a start it waits for the registry until ctx ends.
+func (e *Endpoint) CheckCredential(ctx context.Context, member uint64) error {
+	own := e.certificates[member]
+	if own == nil {
+		return fmt.Errorf("this gateway has no credential of member=%d", member)
+	}
+	if err := e.registry.waitUntilLoaded(ctx); err != nil {
+		return err
+	}
+	err := e.registry.checkMember(own.Load().Leaf, member)
+	if err != nil && !errors.Is(err, errNoRegistry) {
+		return fmt.Errorf("this gateway's own --peer-credential is invalid: %w", err)
 	}
 	return err
 }

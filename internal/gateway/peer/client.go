@@ -49,15 +49,27 @@ type connection struct {
 	finishedAt  time.Time
 }
 
-// ListGateways returns the URLs that the directory has for member: connected ones first, and those that have failed last.
-func (e *Endpoint) ListGateways(member uint64) []string {
-	urls := slices.Clone((*e.directory.urlsByMember.Load())[member])
+// ListGateways returns the URLs that the directory has for member: within a file, connected ones first and those that have failed last.
+// Files take turns, so that the rows of one cannot hide another's.
+func (e *Endpoint) ListGateways(member uint64) (urls []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	slices.SortStableFunc(urls, func(a, b string) int {
+	compareReachability := func(a, b string) int {
 		return cmp.Compare(e.reachability[target{member, a}], e.reachability[target{member, b}])
-	})
-	return urls
+	}
+	var urlsByTurn [][]string
+	for _, list := range (*e.directory.listsByMember.Load())[member] {
+		for turn, url := range slices.SortedStableFunc(slices.Values(list), compareReachability) {
+			if turn == len(urlsByTurn) {
+				urlsByTurn = append(urlsByTurn, nil)
+			}
+			urlsByTurn[turn] = append(urlsByTurn[turn], url)
+		}
+	}
+	for _, turnURLs := range urlsByTurn {
+		slices.SortStableFunc(turnURLs, compareReachability)
+	}
+	return slices.Concat(urlsByTurn...)
 }
 
 // Send makes one request with a JSON body, and never repeats it. It sends nothing, not even the path,
@@ -85,7 +97,7 @@ func (e *Endpoint) sendRequest(ctx context.Context, route Route, method, path st
 	if shared.err != nil {
 		return Response{}, shared.err
 	}
-	if err := e.checkMember(shared.certificate, route.To); err != nil {
+	if err := e.registry.checkMember(shared.certificate, route.To); err != nil {
 		shared.client.Close() // A new connection gets a renewed credential.
 		return Response{}, err
 	}
@@ -102,14 +114,6 @@ func (e *Endpoint) sendRequest(ctx context.Context, route Route, method, path st
 		return Response{}, fmt.Errorf("the response exceeds the limit of %d bytes", MaxBodyBytes)
 	}
 	return Response{response.StatusCode, content}, err
-}
-
-func (e *Endpoint) checkMember(presented *x509.Certificate, expected uint64) error {
-	member, err := e.registry.authenticateMember(presented)
-	if err == nil && member != expected {
-		return fmt.Errorf("its credential is of member=%d, expected %d; correct that row of --peer-directory", member, expected)
-	}
-	return err
 }
 
 // getConnection starts to dial unless route has a usable connection.
@@ -177,13 +181,14 @@ func (e *Endpoint) dialGateway(route Route, result *connection) error {
 		InsecureSkipVerify: true, // VerifyConnection checks a credential instead of a certificate chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			result.certificate = state.PeerCertificates[0]
-			return e.checkMember(result.certificate, route.To)
+			return e.registry.checkMember(result.certificate, route.To)
 		},
 	}}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
+	socket = e.monitorCredential(socket, result.certificate, route.To)
 	//nolint:staticcheck // See connection.client.
 	transport := &http2.Transport{
 		StrictMaxConcurrentStreams: true, DisableCompression: true, MaxHeaderListSize: maxHeaderBytes,
@@ -195,8 +200,8 @@ func (e *Endpoint) dialGateway(route Route, result *connection) error {
 	}
 	if err != nil {
 		socket.Close()
-		if ownError := e.checkMember(own.Load().Leaf, route.From); ownError != nil { // A TLS alert names no cause.
-			return fmt.Errorf("this gateway's own --peer-credential is invalid: %w", ownError)
+		if ownError := e.CheckCredential(ctx, route.From); ownError != nil { // A TLS alert names no cause.
+			return ownError
 		}
 		return fmt.Errorf("it has not accepted this gateway's credential or connection: %w", err)
 	}

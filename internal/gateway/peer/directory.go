@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -28,11 +29,12 @@ type target struct {
 	url    string
 }
 
-// directory has the rows of all CSV files in path. A file that becomes invalid keeps its previous rows.
+// directory has the rows of the CSV files in path. A file that becomes invalid keeps its previous rows.
 type directory struct {
-	path         string
-	files        map[string]directoryFile // By name. Only reloadFiles uses it.
-	urlsByMember atomic.Pointer[map[uint64][]string]
+	path  string
+	files map[string]directoryFile // By name. Only reloadFiles uses it.
+	// listsByMember has a member's URLs from each file that may name them.
+	listsByMember atomic.Pointer[map[uint64][][]string]
 }
 
 type directoryFile struct {
@@ -40,7 +42,7 @@ type directoryFile struct {
 	targets []target
 }
 
-func (d *directory) reloadFiles() (failure error) {
+func (d *directory) reloadFiles(members []types.Member) (failure error) {
 	entries, err := os.ReadDir(d.path)
 	if err != nil {
 		return fmt.Errorf("read --peer-directory: %w", err)
@@ -57,17 +59,44 @@ func (d *directory) reloadFiles() (failure error) {
 			failure = errors.Join(failure, fmt.Errorf("%w %s: %w", errInvalidFile, path, err))
 		}
 	}
-	urlsByMember := map[uint64][]string{}
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		for _, row := range files[name].targets {
-			if !slices.Contains(urlsByMember[row.member], row.url) {
+	lists, err := selectLists(files, members)
+	d.files = files
+	d.listsByMember.Store(&lists)
+	return errors.Join(failure, err)
+}
+
+// selectLists takes a file that has a member's name for that member's own list. It lists no other member, and no other file lists that one.
+// The error names the first row of each file that is ignored for this reason.
+func selectLists(files map[string]directoryFile, members []types.Member) (lists map[uint64][][]string, failure error) {
+	getOwnerName := func(fileName string) string {
+		return strings.ToLower(strings.TrimSuffix(fileName, filepath.Ext(fileName)))
+	}
+	memberNames, isMemberName, hasOwnList := map[uint64]string{}, map[string]bool{}, map[string]bool{}
+	for index, member := range members {
+		name := strings.ToLower(genesis.DecodeName(member.Name))
+		memberNames[uint64(index)], isMemberName[name] = name, true
+	}
+	for fileName := range files {
+		hasOwnList[getOwnerName(fileName)] = true
+	}
+	lists = map[uint64][][]string{}
+	for _, fileName := range slices.Sorted(maps.Keys(files)) {
+		ownerName, urlsByMember := getOwnerName(fileName), map[uint64][]string{}
+		var ignoredError error
+		for _, row := range files[fileName].targets {
+			switch name := memberNames[row.member]; {
+			case name == ownerName || !isMemberName[ownerName] && !hasOwnList[name]:
 				urlsByMember[row.member] = append(urlsByMember[row.member], row.url)
+			case ignoredError == nil:
+				ignoredError = fmt.Errorf("%w %s: its rows for member=%d are ignored, expected them in %q", errInvalidFile, fileName, row.member, name+".csv")
 			}
 		}
+		for member, urls := range urlsByMember {
+			lists[member] = append(lists[member], urls)
+		}
+		failure = errors.Join(failure, ignoredError)
 	}
-	d.files = files
-	d.urlsByMember.Store(&urlsByMember)
-	return failure
+	return lists, failure
 }
 
 // readDirectoryFile returns previous with an error, and if the content has not changed.

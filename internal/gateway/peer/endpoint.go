@@ -1,5 +1,5 @@
 // Package peer connects the gateways of different members (docs/bank/peers.md). Each side of a
-// mutual TLS connection presents its member's credential, which is checked again for each request.
+// mutual TLS connection presents its member's credential, which is checked again for each request and each new state.
 package peer
 
 import (
@@ -56,7 +56,9 @@ type Options struct {
 	Rate int
 	// FetchRegistry returns a proved finalized state. It is called once a second.
 	FetchRegistry func(context.Context) (*types.StateCore, error)
-	Logger        *slog.Logger
+	// FetchHeads, unless nil, returns the head states of several nodes while finality has stalled at position, and otherwise none.
+	FetchHeads func(ctx context.Context, position types.Position) ([]*types.StateCore, error)
+	Logger     *slog.Logger
 }
 
 // Endpoint serves other members' gateways and calls them. It is safe for concurrent use.
@@ -88,7 +90,7 @@ func NewEndpoint(options Options) (*Endpoint, error) {
 	if err := e.reloadCertificates(); err != nil {
 		return nil, err
 	}
-	if err := e.directory.reloadFiles(); err != nil && !errors.Is(err, errInvalidFile) {
+	if err := e.reloadDirectory(); err != nil && !errors.Is(err, errInvalidFile) {
 		return nil, err // An invalid file of another bank must not stop this one.
 	}
 	return e, nil
@@ -101,8 +103,8 @@ func (e *Endpoint) Serve(ctx context.Context, handler http.Handler) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.serveRequests(ctx, handler) })
 	for name, reload := range map[string]func() error{
-		"the member registry": func() error { return e.registry.refreshSnapshot(ctx, e.options.FetchRegistry) },
-		"--peer-directory":    e.directory.reloadFiles,
+		"the member registry": func() error { return e.registry.refreshSnapshot(ctx, e.options) },
+		"--peer-directory":    e.reloadDirectory,
 		"--peer-credential":   e.reloadCertificates,
 	} {
 		group.Go(func() error {
@@ -112,6 +114,8 @@ func (e *Endpoint) Serve(ctx context.Context, handler http.Handler) error {
 	}
 	return group.Wait()
 }
+
+func (e *Endpoint) reloadDirectory() error { return e.directory.reloadFiles(e.registry.listMembers()) }
 
 // reloadPeriodically logs a failure when it differs from the previous one.
 func (e *Endpoint) reloadPeriodically(ctx context.Context, name string, reload func() error) {

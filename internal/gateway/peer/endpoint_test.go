@@ -96,7 +96,7 @@ func (g *testGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 func (g *testGateway) setCore(core *types.StateCore) {
 	g.core.Store(core)
-	requireNoError(g.t, g.registry.refreshSnapshot(g.t.Context(), g.fetchCore))
+	requireNoError(g.t, g.registry.refreshSnapshot(g.t.Context(), g.options))
 }
 
 // setCredentials makes the gateway present credentials that it would refuse to load.
@@ -182,8 +182,13 @@ func TestRevocationAppliesToOpenConnections(t *testing.T) {
 	revoked := newCore(2)
 	revoked.Revocations = []types.Revocation{{Member: 1, Serial: 0}}
 	first.setCore(revoked)
-	first.setCore(newCore(1)) // A node that is behind must not undo the revocation.
-	second.checkStatus(first, 0, "", http.StatusForbidden, "CRED-5")
+	first.core.Store(newCore(1))
+	if err := first.registry.refreshSnapshot(t.Context(), first.options); err == nil {
+		t.Error("an older state was accepted, expected an error") // A node that is behind must not undo the revocation.
+	}
+	if response, err := second.sendBody(first, 0, ""); err == nil && response.Status != http.StatusForbidden || first.requestCount.Load() != 1 {
+		t.Fatalf("status=%d request count=%d, expected a closed connection or 403", response.Status, first.requestCount.Load())
+	}
 	if _, err := first.sendBody(second, 1, "customer"); !strings.Contains(fmt.Sprint(err), "CRED-5") || second.requestCount.Load() != 1 {
 		t.Fatalf("error=%v request count=%d, expected CRED-5 before the request", err, second.requestCount.Load())
 	}
@@ -191,6 +196,7 @@ func TestRevocationAppliesToOpenConnections(t *testing.T) {
 	retired := newIssuer(1)
 	retired.Key = newIssuer(3).Key
 	second.setCredentials(retired.Issue(types.RoleGateway, second.getSubject(), 8), newIssuer(1).Issue(types.RoleGateway, second.getSubject(), 8))
+	time.Sleep(redialDelay) // A connection attempt has failed.
 	first.checkStatus(second, 1, "", http.StatusOK, "{0 1}")
 }
 
@@ -204,7 +210,7 @@ func TestCachedCredentialExpiresAndRegistryAges(t *testing.T) {
 	if _, err := g.registry.authenticateMember(presented); !strings.Contains(fmt.Sprint(err), "CRED-2") {
 		t.Errorf("error=%v, expected CRED-2", err)
 	}
-	g.registry.snapshot.Store(&snapshot{current.core, time.Now().Add(-maxRegistryAge - time.Second), current.verified})
+	g.registry.snapshot.Store(&snapshot{core: current.core, fetchedAt: time.Now().Add(-maxRegistryAge - time.Second), verified: current.verified})
 	if _, err := g.registry.authenticateMember(presented); !errors.Is(err, errNoRegistry) {
 		t.Errorf("error=%v, expected %v", err, errNoRegistry)
 	}
@@ -245,7 +251,7 @@ func TestDirectoryIsReloadedAndOrderedByReachability(t *testing.T) {
 	checkFile := func(name, content string, isValid bool, expected ...string) {
 		t.Helper()
 		requireNoError(t, os.WriteFile(filepath.Join(client.directory.path, name), []byte(content), 0o644))
-		if err := client.directory.reloadFiles(); (err == nil) != isValid || !slices.Equal(client.ListGateways(1), expected) {
+		if err := client.reloadDirectory(); (err == nil) != isValid || !slices.Equal(client.ListGateways(1), expected) {
 			t.Fatalf("gateways=%q error=%v, expected %q", client.ListGateways(1), err, expected)
 		}
 	}

@@ -132,6 +132,7 @@ func (e *Endpoint) serveConnection(ctx, handshakeContext context.Context, socket
 		return fmt.Errorf("member=%d has %d connections, which is the limit", caller.Member, maxMemberConnectionCount)
 	}
 	defer share.connections.Release(1)
+	defer e.monitorCredential(socket, certificate, caller.Member).Close()
 	//nolint:staticcheck // Any client can crash the HTTP/2 server in net/http of Go 1.26.8 (GO-2026-6617).
 	server := &http2.Server{
 		MaxConcurrentStreams: 2 * maxOpenRequestCount, // More streams than requests let the excess get a 429.
