@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +42,7 @@ func newTransferSendCommand() *cobra.Command {
 		Use:   "send --from INDEX --to INDEX --amount MINOR_UNITS",
 		Short: "Send one payment through the outbox",
 		Long: "Send one payment through the outbox. Repeating the command with the same --uetr never pays twice.\n" +
+			"Without --uetr, each run is a new payment, and prints its UETR before it sends.\n" +
 			"The exit status is 0 if it has settled or come as far as --wait asks, and 3 if it is rejected or expired.\n" +
 			"After any other, the payment may still settle: repeat the command with the same --uetr.",
 		Example: "  puddlewick transfer send --devnet DIR --from 1 --to 2 --amount 1250",
@@ -95,7 +95,10 @@ func newTransferSendCommand() *cobra.Command {
 		} else {
 			err = printStatus(command, result.TransferStatus)
 		}
-		return cmp.Or(err, checkNotRejected(result.TransferStatus))
+		if err != nil {
+			return describeUnknownOutcome(err, payment)
+		}
+		return checkNotRejected(result.TransferStatus)
 	}
 	return command
 }
@@ -104,7 +107,7 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 	batch := []outbox.Payment{payment}
 	err := box.Submit(ctx, batch)
 	if errors.Is(err, outbox.ErrPossiblyQueued) {
-		return outbox.Result{}, fmt.Errorf("%w\nto follow the payment without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+		return outbox.Result{}, describeUnknownOutcome(err, payment)
 	}
 	if err != nil {
 		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr",
@@ -112,10 +115,13 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 	}
 	results, err := box.Deliver(ctx, batch, stage, nil)
 	if err != nil {
-		return outbox.Result{}, fmt.Errorf(
-			"%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+		return outbox.Result{}, describeUnknownOutcome(err, payment)
 	}
 	return results[0], nil
+}
+
+func describeUnknownOutcome(cause error, payment outbox.Payment) error {
+	return fmt.Errorf("%w\nthe payment may have settled or may still settle; to follow it without paying twice, repeat the command with --uetr %s", cause, payment.UETR)
 }
 
 // checkNotRejected gives the exit status for a final result other than settled. Only one that moved no money gets exitRejected.

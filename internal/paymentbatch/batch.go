@@ -149,7 +149,7 @@ func (b *Batch) ConvertResults(results iter.Seq2[int, outbox.Result]) iter.Seq[p
 		for index, result := range results {
 			row := paymentfile.Result{Payment: b.getRow(index), Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
 			ids = ids.UnpackNext(&row.Payment)
-			row.Payment.Sender, row.Payment.Recipient = result.Sender, result.Recipient // The mapping may have changed since it was paid.
+			row.Sender, row.Recipient = result.Sender, result.Recipient // The mapping may have changed since it was paid.
 			if result.ID != (types.TransferID{}) {
 				row.TransferID = result.ID.String()
 			}

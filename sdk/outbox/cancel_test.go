@@ -84,3 +84,20 @@ func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
 		}
 	})
 }
+
+func TestPaymentThatIsGivenUpBeforeSlot1Expires(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		box, batch := f.openMember(f.newPath(), 0), newPayments(0, 1, 2)
+		batch[0].ExpirySlot = 1
+		f.enqueuePayments(box, batch[:1])
+		f.requireNoError(box.EnqueueVoid(f.t.Context(), batch[1].UETR, sdktest.MemberCount))
+		for _, addBlock := range []func(){f.AddBlock, f.AddSegment} {
+			time.Sleep(100 * time.Millisecond)
+			f.finalizeBlock(addBlock)
+		}
+		f.sendUntilFinalized(box, batch[:1])
+		f.requireReasons(0, "expired")
+		f.requireReasons(sdktest.MemberCount, "expired")
+	})
+}

@@ -222,6 +222,9 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	d := &delivery{tracker: o.deliveries, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
 	deferred, release := o.deferCancellation(ctx)
 	defer release()
+	if err := o.findFinalEntries(deferred, d); err != nil {
+		return nil, err
+	}
 	detachBatch := func() { d.batch = slices.Clone(batch) }
 	if err := o.executeDetachable(deferred, func() error { return o.deliveries.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
 		d.markAbandoned()
@@ -266,6 +269,9 @@ func (t *deliveryTracker) describeTimeout(ctx context.Context) error {
 
 func (t *deliveryTracker) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
 	for index := range d.batch {
+		if d.entries[index] != nil {
+			continue
+		}
 		payment := d.batch[index] // A caller that returns during a read replaces d.batch.
 		d.entries[index], err = t.payments.findEntry(payment)
 		if err != nil {

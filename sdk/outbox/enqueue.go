@@ -66,7 +66,11 @@ type admission struct {
 	isRetried             bool // isStored implies it.
 	isSubmitted           bool // It implies isStored.
 	// isAwaited spares the fsync, for a call that returns only a final result or makes the fsync later.
-	isAwaited   bool
+	isAwaited bool
+	// isFinalOnly skips the payments without a final result.
+	isFinalOnly bool
+	// isFinal, unless nil, has the payments whose final results were accepted before decideBatch.
+	isFinal     []bool
 	requestTime time.Time
 	// instant, unless nil, makes the batch's only payment an instant payment or a void.
 	instant *instantOrder
@@ -125,6 +129,11 @@ func (a *admission) admitPayments(ctx context.Context) error {
 		return fmt.Errorf("the batch has %d payments, expected at most %d", len(a.batch), maxBatchPayments)
 	}
 	a.requestTime = time.Now()
+	if !a.isKnownOnly {
+		if err := a.admitFinalPayments(ctx); err != nil {
+			return err
+		}
+	}
 	err := a.executeDetachable(ctx, a.decideBatch, a.detachBatch)
 	for err == nil && (a.hasNeeds() || len(a.undecided) > 0 && len(a.refusals) == 0) {
 		if a.hasNeeds() {

@@ -63,6 +63,10 @@ func compareExpiry(payment, first Payment) error {
 
 func (a *admission) decidePayment(index int) error {
 	payment := a.batch[index]
+	if a.isFinal != nil && a.isFinal[index] {
+		a.knownCount++
+		return nil
+	}
 	if payment.UETR == (UETR{}) {
 		a.refusals.addError(index, payment, ErrMissingUETR)
 		return nil
@@ -79,6 +83,7 @@ func (a *admission) decidePayment(index int) error {
 	}
 	var refusal error
 	switch {
+	case a.isFinalOnly && (knownIndex < 0 || !known[knownIndex].Finalized):
 	case knownIndex < 0 && a.isPreempted(records, payment.Sender):
 		a.historyError = &PaymentError{index, payment.UETR, errUnreadDecision}
 		a.requestHistory(a.getMember(payment.Sender)) // A node may have the gap by now.

@@ -2,10 +2,12 @@ package outbox_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
@@ -38,4 +40,23 @@ func TestFormat1WithARepeatedReferenceIsConvertedOnPrunedNodes(t *testing.T) {
 		err = f.checkKnown(path, nil)
 	})
 	knownbugs.ExpectFailure(t, errors.Is(err, sdk.ErrHistoryUnavailable), "error=%v, expected none", err)
+}
+
+// Bug 1140. Each claim takes an entry of the ledger's window, which then covers half as many payments.
+func TestUETRInAnAcceptedGapIsProtectedFor4096PaymentsWithClaims(t *testing.T) {
+	t.Parallel()
+	var decisionCount int
+	runFixture(t, func(f *fixture) {
+		later := newSmallPayments(0, 1000, types.ReferenceWindow/2)
+		for index := range later {
+			later[index].Digest[0], later[index].ExpirySlot = 1, 10_000
+		}
+		f.sendUntilFinalized(f.openOutbox(f.newPath(), 0), slices.Concat(outgoingPayments, later))
+		f.advanceSlots(30)
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		f.sendUntilAcknowledged(f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true}), repeatedPayments)
+		f.advanceSlots(4)
+		decisionCount = f.countDecisions(repeatedPayments[0].UETR)
+	})
+	knownbugs.ExpectFailure(t, decisionCount == 2, "%d decisions of one UETR, expected 1", decisionCount)
 }

@@ -138,3 +138,37 @@ func TestSteadyLoadIsLimitedOnlyBesideAConcurrentWriter(t *testing.T) {
 		}
 	})
 }
+
+// Each read of the file takes a millisecond of simulated time, in which the loop serves no other call.
+func TestRepeatedBatchDoesNotBlockOtherCalls(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		var disk outbox.FaultyDisk
+		box, batch := f.openWith(f.newPath(), disk.GetOptions()), newSmallPayments(0, 0, 6000)
+		f.sendUntilFinalized(box, batch)
+		disk.SetFaults(outbox.DiskFaults{OnRead: func() { time.Sleep(time.Millisecond) }})
+		for name, repeatBatch := range map[string]func() ([]outbox.Result, error){
+			"Check":   func() ([]outbox.Result, error) { return box.Check(f.t.Context(), batch) },
+			"Enqueue": func() ([]outbox.Result, error) { return box.Enqueue(f.t.Context(), batch) },
+			"Deliver": func() ([]outbox.Result, error) { return box.Deliver(f.t.Context(), batch, outbox.StageFinalized, nil) },
+		} {
+			var isFinished atomic.Bool
+			startTime, longestWait := time.Now(), time.Duration(0)
+			go func() {
+				defer isFinished.Store(true)
+				if results, err := repeatBatch(); err != nil || slices.ContainsFunc(results, func(result outbox.Result) bool { return result.Status != sdk.StatusSettled }) {
+					f.t.Errorf("%s has error=%v or an unsettled result, expected every payment to be settled", name, err)
+				}
+			}()
+			for ; !isFinished.Load(); time.Sleep(time.Millisecond) {
+				callTime := time.Now()
+				_, err := box.ListQueued()
+				f.requireNoError(err)
+				longestWait = max(longestWait, time.Since(callTime))
+			}
+			if duration := time.Since(startTime); longestWait > duration/2 {
+				f.t.Errorf("another call waited %s during %s of %s, expected at most half", longestWait, name, duration)
+			}
+		}
+	})
+}

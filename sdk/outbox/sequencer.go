@@ -47,6 +47,8 @@ func (s *sequencer) deriveTransfers(q *senderQueue, count int, assignStamp func(
 		case payment.isCancelled: // It has the same id in every outbox, and serves whatever its result is.
 			q.appendTransfer(payment, storage.Stamp{})
 		case s.writer.voidIfBlocked(q, payment):
+		case payment.ExpirySlot == voidExpirySlot && !s.writer.isPastVoidExpiry():
+			return
 		case assignStamp(q, payment):
 			q.appendTransfer(next, payment.stamp)
 		default:

@@ -51,7 +51,7 @@ func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, res
 	for offset, index := range view.indices {
 		view.transfers[offset], view.results[offset] = block.Body.Transfers[index], block.Body.Results[index]
 		if block.Position.GetSlot() <= voidExpirySlot && view.results[offset] == types.ResultSettled && isVoidTransfer(&view.transfers[offset].Transfer) {
-			view.results[offset] = types.ResultExpired // The ledger settles it in the first slot, but it has ended its UETR all the same.
+			view.results[offset] = types.ResultExpired // Version 0.4.0 sent voids in the first slot, where they settle. They end their UETRs all the same.
 		}
 	}
 	view.hashes = types.HashTransfers(view.transfers)

@@ -68,6 +68,15 @@ func (q *senderQueue) canReplace(e *entry) bool {
 	return isUnsent && (e.stamp.Writer == 0 || isTentative) && !e.isCancelled && !e.isVoid()
 }
 
+// isPastVoidExpiry reports whether every further block has a later slot than voidExpirySlot. Until then
+// the ledger would settle a payment that is given up, so its queue waits for the next read.
+func (w *writer) isPastVoidExpiry() bool {
+	finalized := w.outgoing.finalized.Position
+	isPast := finalized.GetSlot() > voidExpirySlot || finalized.GetSlot() == voidExpirySlot && !finalized.IsSegment()
+	w.isAwaitingRead = w.isAwaitingRead || !isPast
+	return isPast
+}
+
 // replaceByVoid writes one frame, so that a crash keeps either the payment or its void.
 func (p *paymentTable) replaceByVoid(e *entry) {
 	p.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(buildVoid(e.UETR, e.Sender))}))
