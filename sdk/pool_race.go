@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -77,6 +78,33 @@ func (p *Pool) raceNodes(ctx context.Context) {
 				candidateIndex++ // It gets its turn.
 			}
 		}
+	}
+}
+
+// probeDuringSilence asks one other node after another while the current one reports no finalized block. The node
+// that raceNodes follows may be cut off too, and compareNodes waits for a slot, in which an idle chain has one block.
+func (p *Pool) probeDuringSilence(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	var previous types.Position
+	for turn := 0; len(p.nodes) > 2 && Sleep(ctx, statusInterval) == nil; turn++ {
+		announced := types.DecodePosition(p.watcher.finalizedPosition.Load())
+		own, isSelected, _ := p.getSelection()
+		candidates, unfailedCount := p.listCandidates(map[*poolNode]bool{own: true})
+		isSilent := announced == previous && announced.IsSegment()
+		previous = announced
+		if !isSilent || !isSelected || unfailedCount == 0 || p.hasBacklog.Load() || p.GetBackoffFactor() > 1 {
+			continue
+		}
+		sample, _ := splitSample(candidates[:unfailedCount], proofSampleSize)
+		probes.Go(func() {
+			p.visitProbes(ctx, sample[turn%len(sample):][:1], func(other probe) bool {
+				if other.isReady() && other.status.FinalizedPosition.IsAfter(announced) && p.checkFinalizedPosition(ctx, other) == nil {
+					p.leaveIfOvertaken(ctx, own, other.node, other.status.FinalizedPosition)
+				}
+				return false
+			})
+		})
 	}
 }
 

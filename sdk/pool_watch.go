@@ -89,6 +89,7 @@ func (p *Pool) Watch(notify func(Event)) (stop func()) {
 		goroutines.Go(func() { p.pollStatus(ctx, &status, streamEnded) })
 		goroutines.Go(func() { p.compareNodes(ctx, &status) })
 		goroutines.Go(func() { p.raceNodes(ctx) })
+		goroutines.Go(func() { p.probeDuringSilence(ctx) })
 		w.subscribers = map[*func(Event)]bool{}
 		w.stop = func() {
 			cancel()
