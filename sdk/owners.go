@@ -80,7 +80,8 @@ func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) (*Owners, 
 	return v.GetOwners(), nil
 }
 
-// VisitGenesisKeys passes each account of the genesis to visit, until that returns false. It makes no request.
+// VisitGenesisKeys passes each account of the genesis to visit, until that returns false. It makes no request,
+// and proves only the chunk of that last account: hashing them all takes seconds.
 func (v *Verifier) VisitGenesisKeys(visit func(account uint64, owner Owner) bool) error {
 	accountCount := v.genesis.manifest.AccountCount
 	for fromIndex := uint64(0); fromIndex < accountCount; fromIndex += types.ChunkElements {
@@ -90,7 +91,8 @@ func (v *Verifier) VisitGenesisKeys(visit func(account uint64, owner Owner) bool
 		}
 		for offset := range accounts {
 			if !visit(fromIndex+uint64(offset), Owner{accounts[offset].Member, accounts[offset].PublicKey}) {
-				return nil
+				_, err := v.genesis.accounts.ReadAccountChunk(fromIndex / types.ChunkElements)
+				return err
 			}
 		}
 	}
