@@ -120,6 +120,12 @@ func (c *freshnessChecker) addProof(proved provedRange) {
 	}
 }
 
+func (c *freshnessChecker) limitHighestPosition(limit types.Position) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.highestPosition = types.MinPosition(c.highestPosition, limit)
+}
+
 // GetProvedPosition returns the highest position that the verifier knows to be finalized. No answer to a user may be older.
 func (v *Verifier) GetProvedPosition() types.Position {
 	v.freshness.mutex.Lock()

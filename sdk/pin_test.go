@@ -82,3 +82,20 @@ func FuzzPin(f *testing.F) {
 		}
 	})
 }
+
+// The first node has the keys of the retired genesis set, and proves a later block than the chain has.
+func TestRetiredSetsProofIsNoMinimumOnceTheLaterSetIsKnown(t *testing.T) {
+	network, forged := sdktest.NewNetwork(1, 1), sdktest.NewNetwork(1, 1)
+	advanceSlots(network, 3)
+	network.ReplaceGroup()
+	advanceSlots(network, 8)
+	advanceSlots(forged, 30)
+	verifier := newVerifier(t, network)
+	for _, chain := range []*sdktest.Network{forged, network} {
+		_, err := verifier.GetFinalizedHeader(t.Context(), chain.Nodes[0].NewClient())
+		requireNoError(t, err)
+	}
+	if actual, expected := verifier.GetProvedPosition(), network.GetFinalizedPosition(); actual != expected {
+		t.Errorf("proved position=%d, expected %d", actual, expected)
+	}
+}

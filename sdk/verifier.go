@@ -125,6 +125,9 @@ func (v *Verifier) acceptRecord(record *types.FinalizedRecord) error {
 	source := &record.SourceHeader
 	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Position.IsBefore(v.pin.Position)
 	if isStricter && source.SetsRoot == record.Proof.Data.SetsRoot {
+		if record.SetNumber > v.pin.SetNumber { // An earlier set's proof of a later block is forged (PROOF-8).
+			v.freshness.limitHighestPosition(source.Position)
+		}
 		v.pin = Pin{record.SetNumber, source.Position, computePinRoot(v.handoffs[:record.SetNumber])}
 		v.provedSources = nil
 	}

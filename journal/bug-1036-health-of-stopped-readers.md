@@ -1,0 +1,11 @@
+# 1036: a gateway whose readers had stopped looked healthy
+
+Found by an independent review of the promises (model-labelled).
+
+**Cause.** The check required only that a read ended without an error, which a stale node allows.
+
+**Fix.** It fails if the outgoing or the incoming reader is over 8 slots behind a proof that the gateway has verified. A stall cannot cause that.
+
+**Test.** `TestStoppedReadersFailTheHealthCheck` failed before.
+
+**Cost.** One more command of the outbox's loop. **Still open:** a gateway all of whose nodes are cut off sees what it would in a stall, and answers 200. So does one with an accepted gap ([763](bug-763-accepted-gap-reports-pending.md)).
