@@ -116,6 +116,8 @@ type Client struct {
 	http      *http.Client
 	isHedged  atomic.Bool // It belongs to a Pool: see downloadHedged.
 	archive   *archive.Archive
+	// unansweredSince, unless nil, is when downloadHedged repeated a request that has had no byte since.
+	unansweredSince atomic.Pointer[time.Time]
 	// prunedEndOrder follows the latest position that the node lacked and the archive had. Before it, the archive is asked first.
 	prunedEndOrder atomic.Uint64
 

@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -115,4 +116,24 @@ func TestPoolReturnsToItsFirstNodeAfterEveryRestart(t *testing.T) {
 			time.Sleep(20 * slotDuration)
 		}
 	})
+}
+
+// The nodes answer every status query at once. If all are that slow, the call still succeeds.
+func TestPoolLeavesANodeThatWithholdsOneKindOfAnswer(t *testing.T) {
+	for slowCount, maxDuration := range map[int]time.Duration{1: 4 * time.Second, 3: 25 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			network := sdktest.NewNetwork(1, 3)
+			pool := network.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				isSlow := request.URL.String() < fmt.Sprintf("http://node%d", slowCount)
+				if isSlow && strings.Contains(request.URL.Path, "accounts") {
+					_ = sdk.Sleep(request.Context(), 20*time.Second) // The request then fails by itself.
+				}
+				return network.RoundTrip(request)
+			}))
+			startTime := time.Now()
+			if _, err := pool.GetHeadAccount(t.Context(), 0); err != nil || time.Since(startTime) > maxDuration {
+				t.Errorf("slowCount=%d: error=%v after %s, expected an answer within %s", slowCount, err, time.Since(startTime), maxDuration)
+			}
+		})
+	}
 }

@@ -57,7 +57,11 @@ func (c *Client) downloadHedged(ctx context.Context, r request, maxBytes int64) 
 		defer cancelAttempt()
 		cancelSecond.Store(&cancelAttempt)
 		c.Close() // The idle connections may have died too.
-		result, err := c.downloadReply(ctx, r, maxBytes, func() {})
+		startTime := new(time.Now())
+		c.unansweredSince.CompareAndSwap(nil, startTime)
+		markAnswered := func() { c.unansweredSince.CompareAndSwap(startTime, nil) }
+		defer markAnswered()
+		result, err := c.downloadReply(ctx, r, maxBytes, markAnswered)
 		if err == nil || isMissingData(err) {
 			second.Store(&outcome{result, err})
 			cancel()

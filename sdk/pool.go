@@ -186,7 +186,7 @@ func callNodes[T any](ctx context.Context, p *Pool, call func(*Client) (T, error
 		if node == nil {
 			return result, search.failures
 		}
-		stopWatchdog := p.startWatchdog(ctx, node)
+		stopWatchdog := p.startWatchdog(ctx, node, len(search.isExcluded) == 0)
 		result, err = call(node.client)
 		stopWatchdog()
 		if err == nil && (!isSelected || node != previous) {

@@ -289,13 +289,17 @@ func (r *probeRace) precedesBest(node *poolNode) bool {
 }
 
 // startWatchdog tells a slow call from a silent node, which a timeout on the call could not.
-func (p *Pool) startWatchdog(ctx context.Context, node *poolNode) (stop func()) {
+// A call's first node is also left if it answers probes but not a repeated request. Every node may be that slow, so a later one is not.
+func (p *Pool) startWatchdog(ctx context.Context, node *poolNode, isFirstNode bool) (stop func()) {
 	if len(p.nodes) == 1 {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(watchdogDelay, func() {
 		for ctx.Err() == nil {
+			if isFirstNode {
+				p.leaveIfUnanswered(ctx, node)
+			}
 			p.leaveIfSilent(ctx, node)
 			_ = Sleep(ctx, watchdogDelay) // The loop tests ctx.
 		}
@@ -303,6 +307,18 @@ func (p *Pool) startWatchdog(ctx context.Context, node *poolNode) (stop func()) 
 	return func() {
 		timer.Stop()
 		cancel()
+	}
+}
+
+// leaveIfUnanswered aborts the requests to node if a repeated one has had no byte for the probe timeout, and another node answers.
+func (p *Pool) leaveIfUnanswered(ctx context.Context, node *poolNode) {
+	since := node.client.unansweredSince.Load()
+	if since == nil || time.Since(*since) < p.getProbeTimeout() {
+		return
+	}
+	search := nodeSearch{pool: p, isExcluded: map[*poolNode]bool{node: true}, hasAnswer: true}
+	if next := search.findNode(ctx); next != nil && ctx.Err() == nil && node.client.unansweredSince.Load() == since {
+		p.leaveNode(node, next, errSilent)
 	}
 }
 

@@ -59,43 +59,41 @@ func (m *missingHistory) hasSender(sender uint64) bool {
 
 // skipToCheckpoint compares the stored nonces with the proved ones of a checkpoint, and reads only the blocks
 // with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
-func (r *outgoingReader) skipToCheckpoint(ctx context.Context) error {
+// It returns the checkpoint's position, which is at least minPosition.
+func (r *outgoingReader) skipToCheckpoint(ctx context.Context, minPosition types.Position) (position types.Position, _ error) {
 	var members memberSet
 	err := r.updateState(ctx, func() {
 		members = r.followed
 		r.observer.handleSkipStart()
 	})
 	if err != nil {
-		return err
+		return position, err
 	}
-	histories, err := r.readCheckpointHistories(ctx, &members)
-	if err != nil {
-		return err
-	}
+	histories, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
+		state, err := r.verifier.GetCheckpointState(ctx, client)
+		if err != nil {
+			return nil, err
+		}
+		position = state.Position
+		if position.IsBefore(minPosition) {
+			return nil, fmt.Errorf("%s: %w: no node has the blocks after its checkpoint at position=%d", client.URL(), sdk.ErrHistoryUnavailable, position)
+		}
+		return readCheckpointNonces(ctx, client, state, &members)
+	})
 	for _, member := range members.listMembers() {
-		if err := r.skipMemberToCheckpoint(ctx, histories[member], &members); err != nil {
-			return err
+		if err == nil {
+			err = r.skipMemberToCheckpoint(ctx, histories[member], &members)
 		}
 	}
-	return nil
+	return position, err
 }
 
-func (r *outgoingReader) readCheckpointHistories(ctx context.Context, members *memberSet) (map[uint64]*missingHistory, error) {
-	return sdk.Call(ctx, r.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
-		return r.readCheckpointNonces(ctx, client, members)
-	})
-}
-
-func (r *outgoingReader) readCheckpointNonces(ctx context.Context, client *sdk.Client, members *memberSet) (map[uint64]*missingHistory, error) {
-	state, err := r.verifier.GetCheckpointState(ctx, client)
-	if err != nil {
-		return nil, err
-	}
+func readCheckpointNonces(ctx context.Context, client *sdk.Client, state *sdk.CheckpointState, members *memberSet) (map[uint64]*missingHistory, error) {
 	histories := map[uint64]*missingHistory{}
 	for _, member := range members.listMembers() {
 		histories[member] = &missingHistory{member: member, last: state.Position, ranges: map[uint64]nonceRange{}}
 	}
-	err = state.VisitChangedAccounts(ctx, client, func(firstIndex uint64, accounts []types.Account) {
+	err := state.VisitChangedAccounts(ctx, client, func(firstIndex uint64, accounts []types.Account) {
 		for offset := range accounts {
 			if account := &accounts[offset]; account.Nonce > 0 && members[account.Member] {
 				histories[account.Member].ranges[firstIndex+uint64(offset)] = nonceRange{end: account.Nonce}

@@ -185,3 +185,28 @@ func TestGapIsReadOnceAnEarlierRangeIsArchived(t *testing.T) {
 		f.requireConflict(box, repeatedPayments)
 	})
 }
+
+// The member has never paid, and the nodes have pruned the blocks after the first node's checkpoint.
+func TestOldCheckpointOfOneNodeStopsNoPayment(t *testing.T) {
+	t.Parallel()
+	for _, hasAnchor := range []bool{false, true} {
+		runFixture(t, func(f *fixture) {
+			f.advanceSlots(12)
+			anchor, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/anchor")
+			f.requireNoError(err)
+			f.advanceSlots(60)
+			f.pruneBeforeCheckpoint()
+			box := f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				switch {
+				case request.URL.String() != f.Nodes[0].URL()+"/puddlewick/v1/anchor":
+				case hasAnchor:
+					return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(anchor)), Request: request}, nil
+				default:
+					request.URL.Path = "/puddlewick/v1/accounts/999" // It gives 404.
+				}
+				return f.RoundTrip(request)
+			}))
+			f.sendUntilFinalized(box, outgoingPayments)
+		})
+	}
+}

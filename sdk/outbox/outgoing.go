@@ -151,11 +151,17 @@ func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
 	if err != nil || !isFarBehind {
 		return err
 	}
-	if err := r.skipToCheckpoint(ctx); err != nil {
-		return err
+	for minPosition := (types.Position{}); ; { // One node's checkpoint may be old, or the genesis, and the blocks after it pruned.
+		position, err := r.skipToCheckpoint(ctx, minPosition)
+		if err != nil {
+			return err
+		}
+		_, err = sdk.Call(ctx, r.nodes, func(client *sdk.Client) (bool, error) { return r.readUnreadBlocks(ctx, client, false) })
+		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			return err
+		}
+		minPosition = position.GetSuccessor()
 	}
-	_, err = sdk.Call(ctx, r.nodes, func(client *sdk.Client) (bool, error) { return r.readUnreadBlocks(ctx, client, false) })
-	return err
 }
 
 // provedHeader is a finalized header, with the time at which its proof was requested.

@@ -91,7 +91,13 @@ func (r *outgoingReader) readGaps(ctx context.Context) error {
 }
 
 func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, history sdk.History, members *memberSet) error {
-	histories, err := r.readCheckpointHistories(ctx, members)
+	histories, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
+		checkpoint, err := r.verifier.GetCheckpointState(ctx, client)
+		if err != nil {
+			return nil, err
+		}
+		return readCheckpointNonces(ctx, client, checkpoint, members)
+	})
 	if err != nil {
 		return err
 	}
