@@ -6,6 +6,6 @@ Found by an independent test with wrong clocks (model-labelled). A gateway with 
 
 **Fix.** A cursor with this chain's id that is ahead of the clock is `ErrInconclusive`. One without an id stays foreign, as API-FEED-1 has it: nothing else shows that it is another chain's.
 
-**Test.** `TestSlowClockDoesNotMakeABoundCursorForeign` failed before.
+**Test.** `TestSlowClockDoesNotMakeABoundCursorForeign` failed before. The script passes.
 
 **Cost.** `feed --follow --from-slot` with a future slot waits for it, and prints why.

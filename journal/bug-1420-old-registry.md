@@ -6,6 +6,6 @@ Found by an independent test of the gateways (model-labelled). With a state olde
 
 **Fix.** It reads through `CallAt` with [the minimum position](minimum-position.md), so that node is left.
 
-**Test.** `TestRegistryIsNotOlderThanAVerifiedProof` failed before.
+**Test.** `TestRegistryIsNotOlderThanAVerifiedProof` failed before. The script passes.
 
 **Cost.** None while a node is current.

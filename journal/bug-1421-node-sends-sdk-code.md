@@ -6,6 +6,6 @@ Found by an independent test of the gateways (model-labelled). A node answered w
 
 **Fix.** Decoding a `Code` renames those five, in a response and in an item error.
 
-**Test.** `TestNodeCannotSendACodeOfTheSDK` failed before.
+**Test.** `TestNodeCannotSendACodeOfTheSDK` failed before. The script passes.
 
 **Cost.** None.

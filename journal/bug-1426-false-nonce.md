@@ -6,6 +6,6 @@ Found by an independent test of the gateways (model-labelled). A node refused a 
 
 **Fix.** It takes a proved account.
 
-**Test.** `TestFalseNonceStopsNoAccount` failed before.
+**Test.** `TestFalseNonceStopsNoAccount` failed before. The script passes.
 
 **Cost.** A sender that is still behind after the latest blocks are read costs one chunk and the blocks since the checkpoint.

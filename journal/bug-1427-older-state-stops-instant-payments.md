@@ -6,6 +6,6 @@ Found by an independent test of the gateways (model-labelled). After a minute, e
 
 **Fix.** That of [1420](bug-1420-old-registry.md).
 
-**Test.** That of 1420.
+**Test.** That of 1420. The script passes.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by an independent test of the operator's tools (model-labelled). The gatew
 
 **Fix.** It is repeated if any source lists a position of the gap that none did before.
 
-**Test.** `TestGapIsReadOnceAnEarlierRangeIsArchived` fails with the old comparison.
+**Test.** `TestGapIsReadOnceAnEarlierRangeIsArchived` fails with the old comparison. The script passes.
 
 **Cost.** None.

@@ -21,3 +21,7 @@ A rejected incoming transfer says that none has settled, and a list says that it
 ## Cost
 
 `GET /v1/incoming/{uetr}` and a `rejected` match wait as a 404 does, and need `--own-nodes` in a stall.
+
+## The list's mark
+
+A review of the promises (model-labelled) noted that such a list still said `is_complete: true`. It now says false, by `Listing.IsComplete`. `TestIncomingListWithPrunedBlocksIsNotComplete` failed before. It costs nothing.

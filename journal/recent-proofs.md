@@ -32,3 +32,5 @@ A head is unproved, but a false one only delays the answer until the slot closes
 **Gain.** `account show` on an idle network of three nodes with 6 s slots took 31, 44 and 56 ms, on shared cores.
 
 **Tests.** `TestRecentAnswerReachesTheHeadOfAnyNode`, `TestRecentAnswerIsNotOlderThanAVerifiedProof`, `TestRecentAnswerDoesNotWaitForTheNextSlot` and `TestStrictAnswersWaitForTheProofThatClosesTheirSlot`.
+
+**Superseded.** `CallRecent` was removed for [bug 1015](bug-1015-unproved-current.md).

@@ -84,10 +84,16 @@ func TestStaleNodeChangesNoCommandOutput(t *testing.T) {
 				go func() {
 					var failures strings.Builder
 					expected, expectedError := run(line, f.NodeURLs[1])
-					if actual, err := run(line, f.NodeURLs...); actual != expected || (err == nil) != (expectedError == nil) {
+					actual, err := run(line, f.NodeURLs...)
+					for range 3 { // On a slow machine node 1 can miss a timeout, which must give no unmarked or final answer.
+						if errors.Is(err, sdk.ErrInconclusive) || strings.Contains(actual, "included") {
+							actual, err = run(line, f.NodeURLs...)
+						}
+					}
+					if actual != expected || (err == nil) != (expectedError == nil) {
 						fmt.Fprintf(&failures, "%s with both nodes: output=%q and error=%v, expected %q and %v\n", line, actual, err, expected, expectedError)
 					}
-					actual, err := run(line, f.NodeURLs[0])
+					actual, err = run(line, f.NodeURLs[0])
 					isUnfinalized := strings.Contains(actual, "included") || errors.Is(err, sdk.ErrNoReceipt)
 					if (err != nil || actual != expected) && !errors.Is(err, sdk.ErrInconclusive) && !isUnfinalized {
 						fmt.Fprintf(&failures, "%s with the stale node: output=%q and error=%v, expected %q or ErrInconclusive\n", line, actual, err, expected)

@@ -80,7 +80,8 @@ func TestExpiredTransferMatchesAsRejected(t *testing.T) {
 		time.Sleep(5500 * time.Millisecond)
 		uetr, err := sdk.ParseUETR(formatUETR(1))
 		requireNoError(t, err)
-		includeTransfers(network, types.Transfer{Recipient: 1, Amount: 1250, ExpirySlot: 2, Reference: uetr}, types.Transfer{Recipient: 999, Amount: 1, ExpirySlot: 2})
+		includeTransfers(network, types.Transfer{Recipient: 1, Amount: 1250, ExpirySlot: 2, Reference: uetr},
+			types.Transfer{Recipient: 999, Amount: 1, ExpirySlot: 2})
 		time.Sleep(3 * time.Second)
 		newFixture(t, network, 1, defaultLimits).checkResponse("POST /v1/matches", formatMessage(), 200, `"match":"rejected"`, `"status":"expired"`)
 	})
@@ -127,7 +128,8 @@ func TestEveryReportHasTheSameBookings(t *testing.T) {
 		requireNoError(t, json.Unmarshal(f.checkResponse("GET /v1/accounts/1", "", 200).Body.Bytes(), &account))
 		entryCount := strings.Count(f.checkResponse("GET /v1/incoming?format=camt.054", "", 200).Body.String(), "<Ntry>")
 		if count := len(expected); len(amountsByReport) != 3 || entryCount != count || account.Data.Today.CreditCount != uint64(count) {
-			t.Errorf("%d reports have entries, camt.054 has %d and today=%+v, expected 3 reports and %d credits", len(amountsByReport), entryCount, account.Data.Today, count)
+			t.Errorf("%d reports have entries, camt.054 has %d and today=%+v, expected 3 reports and %d credits",
+				len(amountsByReport), entryCount, account.Data.Today, count)
 		}
 	})
 }

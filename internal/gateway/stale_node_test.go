@@ -42,7 +42,8 @@ func restartFixture(t *testing.T, network *sdktest.Network, path string, nodeInd
 }
 
 // timeDependentText matches what differs between two right answers at different times.
-var timeDependentText = regexp.MustCompile(`"(finalized_\w+|complete_until|next_cursor|message|finality_lag_slots)":"(\\.|[^"])*"|"is_current":\w+|"today":(null|{[^}]*})`)
+var timeDependentText = regexp.MustCompile(`"(finalized_\w+|complete_until|next_cursor|message|finality_lag_slots)":"(\\.|[^"])*"|` +
+	`"is_current":\w+|"today":(null|{[^}]*})`)
 
 func (f *fixture) getAnswer(line string) (status int, body, comparedText string) {
 	_, response := f.sendRequest(line, formatMessage(formatUETR(1), formatUETR(9), "12.50", "0.09"))

@@ -35,7 +35,9 @@ func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 // GetReadPosition returns the position of the block up to which the outgoing and incoming transfers of Options.Members are read, apart from gaps.
 func (o *Outbox) GetReadPosition(ctx context.Context) (types.Position, error) {
 	var coverage sdk.Coverage
-	err := o.updateState(ctx, func() { coverage = o.incoming.restrictCoverage(o.outgoing.getCoverage(o.options.Members, time.Time{}, nil)) })
+	err := o.updateState(ctx, func() {
+		coverage = o.incoming.restrictCoverage(o.outgoing.getCoverage(o.options.Members, time.Time{}, nil))
+	})
 	if err != nil {
 		return types.Position{}, err
 	}
