@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -77,6 +78,11 @@ func (o *Outbox) WaitForPayerOutcome(ctx context.Context, payment InstantPayment
 	})
 	if err == nil && outcome.State == InstantUnknown && !isActive {
 		err = ErrUpgradeRequired
+	}
+	if err == nil && outcome.State == InstantUnverified && outcome.hasTag() { // Only a key shows whether a file had other details.
+		if _, checkError := o.Check(ctx, []Payment{payment.getRequest().Payment}); errors.Is(checkError, ErrConflict) {
+			outcome.State = InstantConflict
+		}
 	}
 	return outcome, err
 }
