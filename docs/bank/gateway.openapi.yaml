@@ -449,7 +449,7 @@ components:
       properties:
         match:
           type: string
-          enum: [settled, not_found, mismatch, rejected, duplicate]
+          enum: [settled, not_found, mismatch, rejected, duplicate, unverified]
           description: Only settled permits crediting the customer, once for each payment id.
         uetr: {$ref: "#/components/schemas/UETR"}
         instruction_id: {type: string}

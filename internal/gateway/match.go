@@ -124,6 +124,9 @@ func (g *Gateway) bindDetails(ctx context.Context, settled outbox.Result, detail
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	isClaimed, err := g.Outbox.IsClaimedByOther(ctx, settled, details.Digest)
+	if errors.Is(err, outbox.ErrUnconfirmedAcceptance) {
+		return gatewayapi.MatchUnverified, nil
+	}
 	if isClaimed || err != nil {
 		return gatewayapi.MatchDuplicate, err
 	}

@@ -37,8 +37,12 @@ func (e *environment) openStore(queue storage.Queue) (*storage.Store, error) {
 
 // checkFullHistory reports whether a node has every block. It fails if none has, unless the options allow that.
 func (e *environment) checkFullHistory() (bool, error) {
-	isAvailable := e.nodes.GetHistory(e.ctx).EarliestSlot <= 1
-	if isAvailable || e.options.AllowHistoryGap {
+	history := e.nodes.GetHistory(e.ctx)
+	isAvailable := history.EarliestSlot <= 1
+	switch {
+	case !isAvailable && !history.IsFinal():
+		return false, fmt.Errorf("%w: its conversion needs all history, and a node that may have it is down or syncing; the file is unchanged", sdk.ErrInconclusive)
+	case isAvailable || e.options.AllowHistoryGap:
 		return isAvailable, nil
 	}
 	return false, fmt.Errorf("%w; the file is unchanged: open it once with a node that keeps all history or, if your own software has repeated a reference, "+

@@ -299,3 +299,19 @@ func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
 		requireDropped(nil)
 	})
 }
+
+func TestFormat1WithoutARecordIsNotConvertedWhileNodesAreDown(t *testing.T) {
+	t.Parallel()
+	runOnVersion(t, types.Version1, func(f *fixture) {
+		path, _ := f.restoreFormat1WithoutRecord()
+		content := f.readFile(path)
+		f.setEveryBehavior(sdktest.Behavior{IsDown: true})
+		box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.NewPool(0, f.Network), Keys: f.keys, AllowHistoryGap: true})
+		if err == nil {
+			f.requireNoError(box.Close())
+		}
+		if !errors.Is(err, sdk.ErrInconclusive) || !bytes.Equal(f.readFile(path), content) {
+			f.t.Fatalf("error=%v, expected ErrInconclusive and an unchanged file", err)
+		}
+	})
+}

@@ -250,3 +250,21 @@ func TestInstantPaymentWithoutItsClaimIsNotDenied(t *testing.T) {
 		})
 	}
 }
+
+// A false code and a removed key look the same to the beneficiary.
+func TestClaimWithAnUnconfirmedCodeIsNotThatOfAnotherMessage(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		payer, beneficiary, request := f.openMember(f.newPath(), 0), f.openMember(f.newPath(), 1), newRequest(1, 0)
+		defer f.runHealthySlots()()
+		f.requireNoError(payer.EnqueueInstant(f.t.Context(), newInstantRequest(request), 7))
+		paid, err := payer.WaitForPayerOutcome(f.t.Context(), newInstantRequest(request), time.Now().Add(time.Minute))
+		f.requireNoError(errors.Join(err, beneficiary.CatchUp(f.t.Context())))
+		if isClaimed, err := beneficiary.IsClaimedByOther(f.t.Context(), paid.Result, request.Digest); isClaimed || !errors.Is(err, outbox.ErrUnconfirmedAcceptance) {
+			f.t.Errorf("the paid message has is_claimed=%t and error=%v, expected ErrUnconfirmedAcceptance", isClaimed, err)
+		}
+		if isClaimed, err := beneficiary.IsClaimedByOther(f.t.Context(), paid.Result, outbox.Digest{9}); !isClaimed || err != nil {
+			f.t.Errorf("another message has is_claimed=%t and error=%v, expected true and none", isClaimed, err)
+		}
+	})
+}

@@ -190,7 +190,11 @@ func (o *Outbox) hasReadPastExpiry(terms Payment) bool {
 	return len(o.options.Members) > 0 && coverage.FinalizedPosition.GetSlot() > terms.ExpirySlot && !hasGap
 }
 
-// IsClaimedByOther reports whether settled, an incoming transfer, follows an instant claim that is not that of an accepted message with details.
+// ErrUnconfirmedAcceptance reports an instant claim that names a message, with a code that none of the bank's keys gives.
+var ErrUnconfirmedAcceptance = errors.New("no key of the recipient confirms an acceptance")
+
+// IsClaimedByOther reports whether settled, an incoming transfer, follows the instant claim of another message than that
+// with details. For the claim of that message it returns ErrUnconfirmedAcceptance unless the bank has accepted it.
 func (o *Outbox) IsClaimedByOther(ctx context.Context, settled Result, details Digest) (bool, error) {
 	if !settled.hasTimeLimit() {
 		return false, nil
@@ -209,7 +213,10 @@ func (o *Outbox) IsClaimedByOther(ctx context.Context, settled Result, details D
 		return true, nil
 	}
 	isAccepted, err := o.hasAcceptanceCode(ctx, NewInstantPayment(payment), uint32(found.instantClaim.ExpirySlot))
-	return !isAccepted, err
+	if err == nil && !isAccepted {
+		err = ErrUnconfirmedAcceptance
+	}
+	return false, err
 }
 
 // ListKnownPayments returns, for each UETR, the payments of any sender that are queued or in the blocks that were read. It asks no node.

@@ -75,11 +75,12 @@ type MatchOutcome string
 
 // The outcomes. Only MatchSettled permits crediting the customer.
 const (
-	MatchSettled   MatchOutcome = "settled"
-	MatchNotFound  MatchOutcome = "not_found" // The sender has no finalized transfer to this member with the UETR yet.
-	MatchMismatch  MatchOutcome = "mismatch"  // It has one with another recipient or amount.
-	MatchRejected  MatchOutcome = "rejected"  // Its transfer moved no money.
-	MatchDuplicate MatchOutcome = "duplicate" // Its transfer belongs to a transaction with other business details.
+	MatchSettled    MatchOutcome = "settled"
+	MatchNotFound   MatchOutcome = "not_found"  // The sender has no finalized transfer to this member with the UETR yet.
+	MatchMismatch   MatchOutcome = "mismatch"   // It has one with another recipient or amount.
+	MatchRejected   MatchOutcome = "rejected"   // Its transfer moved no money.
+	MatchDuplicate  MatchOutcome = "duplicate"  // Its transfer belongs to a transaction with other business details.
+	MatchUnverified MatchOutcome = "unverified" // Its instant claim names it, but no key confirms an acceptance.
 )
 
 // Match is the answer for one transaction.

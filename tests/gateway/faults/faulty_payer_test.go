@@ -252,9 +252,9 @@ func TestFaultyPayerGetsNoCreditWithoutAcceptance(t *testing.T) {
 		}
 	}
 	checks.Wait()
-	for _, r := range []request{unasked, first} {
-		if answer := beneficiary.sendRequest(n.Ctx, 1, "POST /v1/matches", r.formatMessage()); !strings.Contains(answer.Response, `"match":"duplicate"`) {
-			t.Errorf("uetr=%s has response=%s, expected the match duplicate", r.uetr, answer.Response)
+	for expected, r := range map[string]request{"unverified": unasked, "duplicate": first} {
+		if answer := beneficiary.sendRequest(n.Ctx, 1, "POST /v1/matches", r.formatMessage()); !strings.Contains(answer.Response, `"match":"`+expected+`"`) {
+			t.Errorf("uetr=%s has response=%s, expected the match %s", r.uetr, answer.Response, expected)
 		}
 	}
 	if credits := n.readRecord().Credits; len(credits) != 2 {
