@@ -36,6 +36,12 @@ type KeyLister interface {
 	ListKeys() []crypto.Signer
 }
 
+// KeyReloader is an optional interface of a KeyLister whose list can lack keys that were added to its store.
+type KeyReloader interface {
+	// ReloadKeys adds those keys to the list. It returns an error if it cannot read one of them.
+	ReloadKeys() error
+}
+
 // KeyFiles finds keys by their public half, so an old and a new key may coexist during a rotation.
 type KeyFiles struct {
 	paths []string
@@ -95,8 +101,8 @@ func (f *KeyFiles) readFile(path string) error {
 	return nil
 }
 
-// searchFiles reads concurrently until it has publicKey, so that a device that does not answer hides no other key.
-func (f *KeyFiles) searchFiles(publicKey types.EdKey) error {
+// searchFiles reads concurrently until isFound returns true, so that a device that does not answer hides no other key.
+func (f *KeyFiles) searchFiles(isFound func() bool) error {
 	filePaths, err := f.listUnreadFiles()
 	readErrors := make(chan error, len(filePaths))
 	for _, path := range filePaths {
@@ -105,7 +111,7 @@ func (f *KeyFiles) searchFiles(publicKey types.EdKey) error {
 			readErrors <- err
 		}()
 	}
-	for index := 0; index < len(filePaths) && !f.HasKey(publicKey); index++ {
+	for index := 0; index < len(filePaths) && !isFound(); index++ {
 		err = cmp.Or(err, <-readErrors)
 	}
 	return err
@@ -131,6 +137,9 @@ func (f *KeyFiles) HasKey(publicKey types.EdKey) bool {
 	return f.keys[publicKey] != nil
 }
 
+// ReloadKeys implements KeyReloader. It reads the files that are new or have changed.
+func (f *KeyFiles) ReloadKeys() error { return f.searchFiles(func() bool { return false }) }
+
 // ListKeys implements KeyLister with the files read so far.
 func (f *KeyFiles) ListKeys() []crypto.Signer {
 	f.mutex.Lock()
@@ -142,7 +151,7 @@ func (f *KeyFiles) ListKeys() []crypto.Signer {
 func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	var err error
 	if !f.HasKey(publicKey) {
-		err = f.searchFiles(publicKey)
+		err = f.searchFiles(func() bool { return f.HasKey(publicKey) })
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

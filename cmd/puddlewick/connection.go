@@ -261,3 +261,5 @@ func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer
 }
 
 func (k devnetKeys) ListKeys() []crypto.Signer { return k.files.ListKeys() }
+
+func (k devnetKeys) ReloadKeys() error { return k.files.ReloadKeys() }

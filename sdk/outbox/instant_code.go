@@ -72,7 +72,7 @@ func (o *Outbox) hasAcceptanceCode(ctx context.Context, payment InstantPayment, 
 	if slices.ContainsFunc(accountKeys, hasCode) {
 		return true, nil
 	}
-	listedKeys, listError := keys.getTagKeys(keys.listSigners())
+	listedKeys, listError := keys.listTagKeys()
 	if slices.ContainsFunc(listedKeys, hasCode) {
 		return true, nil
 	}

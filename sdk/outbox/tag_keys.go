@@ -87,12 +87,26 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 	}
 	if len(search.requestedKeys) > 0 {
 		var err error
-		search.listedKeys, err = a.querier.keys.getTagKeys(a.querier.keys.listSigners())
+		search.listedKeys, err = a.querier.keys.listTagKeys()
 		if err != nil { // It may be another account's device, which must not stop this one.
 			a.warnings.addWarning("a key cannot compare business details", err)
 		}
 	}
 	return nil
+}
+
+// listTagKeys is getTagKeys for every key that the bank has now. No node names a key between two rotations, and one may misreport the
+// current key, so a search must not depend on the files that earlier requests have read.
+func (k *keyring) listTagKeys() ([]*tagKey, error) {
+	var reloadError error
+	if reloader, ok := k.source.(sdk.KeyReloader); ok { // The zero key stands for the unread files in the stall monitor.
+		_, reloadError = callKey(k, types.EdKey{}, func() (any, error) { return nil, reloader.ReloadKeys() })
+	}
+	derived, err := k.getTagKeys(k.listSigners())
+	if reloadError != nil {
+		err = errors.Join(fmt.Errorf("read the added keys: %w", reloadError), err)
+	}
+	return derived, err
 }
 
 // listPublicKeys returns the account's stored, head and opening keys, and the listed key that signed request.undecided.

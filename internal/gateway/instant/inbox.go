@@ -45,6 +45,8 @@ type inboxEntry struct {
 	requestCount int
 	isInOffers   bool
 	offerAt      time.Time
+	// removalTime is the latest of those of the requests that have waited for the decision.
+	removalTime time.Time
 	// decision is set once, before decided is closed.
 	decision *gatewayapi.InboxDecision
 	decided  chan struct{}
@@ -78,10 +80,13 @@ func (b *inbox) openRequest(item gatewayapi.InboxItem, removalTime time.Time) (*
 		return nil, gatewayapi.NewError(gatewayapi.ErrUnavailable, "the system of member=%d has not polled this gateway's inbox for %s", item.ToMember, maxPollPause)
 	}
 	if entry == nil {
-		entry = &inboxEntry{decided: make(chan struct{})}
-		if err := b.addEntry(item, entry, removalTime); err != nil {
+		entry = &inboxEntry{decided: make(chan struct{}), removalTime: removalTime}
+		if err := b.addEntry(item, entry); err != nil {
 			return nil, err
 		}
+	}
+	if entry.decision == nil && removalTime.After(entry.removalTime) {
+		entry.removalTime = removalTime
 	}
 	entry.item, entry.requestCount = item, entry.requestCount+1
 	if !entry.isInOffers && entry.decision == nil {
@@ -95,7 +100,7 @@ func (b *inbox) openRequest(item gatewayapi.InboxItem, removalTime time.Time) (*
 }
 
 // addEntry needs the mutex.
-func (b *inbox) addEntry(item gatewayapi.InboxItem, entry *inboxEntry, removalTime time.Time) error {
+func (b *inbox) addEntry(item gatewayapi.InboxItem, entry *inboxEntry) error {
 	id, key := item.ID, paymentKey{member: item.Member}
 	if item.Terms != nil {
 		key.uetr = sdk.UETR(item.UETR)
@@ -105,13 +110,23 @@ func (b *inbox) addEntry(item gatewayapi.InboxItem, entry *inboxEntry, removalTi
 		b.idByPayment[key] = id
 	}
 	b.items[id] = entry
-	time.AfterFunc(time.Until(removalTime), func() {
+	b.scheduleRemoval(id, key, entry)
+	return nil
+}
+
+// scheduleRemoval needs the mutex.
+func (b *inbox) scheduleRemoval(id types.Root, key paymentKey, entry *inboxEntry) {
+	scheduledTime := entry.removalTime
+	time.AfterFunc(time.Until(scheduledTime), func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		if entry.removalTime.After(scheduledTime) {
+			b.scheduleRemoval(id, key, entry)
+			return
+		}
 		delete(b.items, id)
 		delete(b.idByPayment, key)
 	})
-	return nil
 }
 
 func (b *inbox) closeRequest(entry *inboxEntry) {

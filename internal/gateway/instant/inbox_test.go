@@ -31,3 +31,30 @@ func TestInboxServesMembersInRotation(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedMessageCanBeAnsweredUntilItsOwnDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, item := &Service{inbox: newInbox()}, gatewayapi.InboxItem{ID: types.Root{1}, Member: 1}
+		s.inbox.countPoll([]uint64{0}, 1)
+		requestErrors := make(chan error, 2)
+		for range cap(requestErrors) {
+			go func() {
+				deadline := time.Now().Add(MaxTimeout)
+				_, err := s.inbox.waitForDecision(t.Context(), item, deadline, deadline)
+				requestErrors <- err
+			}()
+			time.Sleep(5 * time.Second)
+		}
+		decision := gatewayapi.InboxDecision{Decision: gatewayapi.DecisionAccept}
+		if err := s.Decide(item.ID, decision); err != nil {
+			t.Errorf("error=%v, expected that the second request takes the answer", err)
+		}
+		if first, second := <-requestErrors, <-requestErrors; first == nil || second != nil {
+			t.Errorf("errors=%v and %v, expected a timeout and the decision", first, second)
+		}
+		time.Sleep(MaxTimeout)
+		if err := s.Decide(item.ID, decision); err == nil {
+			t.Error("the item remains after the last deadline, expected its removal")
+		}
+	})
+}

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -43,15 +42,14 @@ type Identity struct {
 // certificate is immutable.
 type certificate struct {
 	tls.Certificate
-	extension  []byte
-	expiryTime time.Time // Of the credential that expires first.
+	credentials credentialList
 }
 
 // reloadCertificates keeps the previous certificate of an identity whose credentials are invalid.
 func (e *Endpoint) reloadCertificates() (err error) {
 	for _, identity := range e.options.Identities {
 		current := e.certificates[identity.Member]
-		next, buildError := identity.buildCertificate(current.Load())
+		next, buildError := identity.buildCertificate(current.Load(), e.registry)
 		if buildError == nil {
 			current.Store(next)
 		}
@@ -77,23 +75,33 @@ func (e *Endpoint) CheckCredential(ctx context.Context, member uint64) error {
 	return err
 }
 
-// GetCredentialExpiry returns when the first of the gateway's credentials expires.
+// GetCredentialExpiry returns when the first of the gateway's members has no valid credential left.
 func (e *Endpoint) GetCredentialExpiry() time.Time {
 	var expiryTimes []time.Time
 	for _, current := range e.certificates {
-		expiryTimes = append(expiryTimes, current.Load().expiryTime)
+		credentials := current.Load().credentials
+		expiryTimes = append(expiryTimes, credential.GetExpiryTime(credentials[e.registry.findCurrentLine(credentials)].Credential))
 	}
 	return slices.MinFunc(expiryTimes, time.Time.Compare)
 }
 
-// buildCertificate returns previous, which may be nil, if the credentials have not changed.
-func (i Identity) buildCertificate(previous *certificate) (*certificate, error) {
+// selectCredentials returns the lines that a certificate has room for: the current one, and the last ones, which a rotation appends.
+func selectCredentials(lines credentialList, r *registry) credentialList {
+	if len(lines) <= maxCredentialCount {
+		return lines
+	}
+	firstIndex := len(lines) - maxCredentialCount
+	return slices.Concat(credentialList{lines[min(firstIndex, r.findCurrentLine(lines))]}, lines[firstIndex+1:])
+}
+
+// buildCertificate returns previous, which may be nil, if the credentials to present have not changed.
+func (i Identity) buildCertificate(previous *certificate, r *registry) (*certificate, error) {
 	credentials, err := i.ReadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	if len(credentials) == 0 || len(credentials) > maxCredentialCount {
-		return nil, fmt.Errorf("--peer-credential has %d lines, expected 1 to %d; delete those of retired member keys", len(credentials), maxCredentialCount)
+	if len(credentials) == 0 {
+		return nil, errors.New("--peer-credential has no line, expected a gateway credential")
 	}
 	publicKey := keys.GetPublicKey(i.Key)
 	for _, signed := range credentials {
@@ -102,7 +110,8 @@ func (i Identity) buildCertificate(previous *certificate) (*certificate, error) 
 				credential.GetRoleName(fields.Role), fields.Member, types.EdKey(fields.Subject), i.Member, publicKey)
 		}
 	}
-	if previous != nil && bytes.Equal(previous.extension, ssz.MarshalUnchecked(credentialList(credentials))) {
+	credentials = selectCredentials(credentials, r)
+	if previous != nil && slices.Equal(previous.credentials, credentials) {
 		return previous, nil
 	}
 	return signCertificate(i.Key, credentials)
@@ -110,20 +119,13 @@ func (i Identity) buildCertificate(previous *certificate) (*certificate, error) 
 
 // signCertificate gives the certificate no name and no validity period: only its key and its extension are read.
 func signCertificate(key crypto.Signer, credentials credentialList) (*certificate, error) {
-	result := &certificate{extension: ssz.MarshalUnchecked(credentials), expiryTime: credential.GetExpiryTime(credentials[0].Credential)}
-	for _, signed := range credentials {
-		if expiryTime := credential.GetExpiryTime(signed.Credential); expiryTime.Before(result.expiryTime) {
-			result.expiryTime = expiryTime
-		}
-	}
-	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: credentialExtensionID, Value: result.extension}}}
+	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: credentialExtensionID, Value: ssz.MarshalUnchecked(credentials)}}}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("sign the certificate with --peer-key: %w", err)
 	}
 	leaf, err := x509.ParseCertificate(encoded)
-	result.Certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}
-	return result, err
+	return &certificate{tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, credentials}, err
 }
 
 // parseCertificate returns the key that TLS has authenticated, and the unverified credentials that it presents.

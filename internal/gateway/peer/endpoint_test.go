@@ -303,7 +303,7 @@ func FuzzParseTargets(f *testing.F) {
 
 func FuzzParseCertificate(f *testing.F) {
 	identity := IssueIdentity(newIssuer(0))
-	valid, err := identity.buildCertificate(nil)
+	valid, err := identity.buildCertificate(nil, newRegistry(types.Root{}))
 	requireNoError(f, err)
 	f.Add(valid.Certificate.Certificate[0])
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -151,6 +151,20 @@ func (r *registry) findValidCredential(subject types.EdKey, credentials credenti
 	return types.Credential{}, err
 }
 
+// findCurrentLine returns the index of the gateway's own credential that expires last among those that pass on the proved state,
+// or did until they expired. Without one it returns the last index. lines is not empty.
+func (r *registry) findCurrentLine(lines credentialList) int {
+	current, selected, isFound := r.snapshot.Load(), len(lines)-1, false
+	for index := 0; current != nil && index < len(lines); index++ {
+		fields := lines[index].Credential
+		holder := credential.Holder{Role: types.RoleGateway, Subject: fields.Subject}
+		if (!isFound || fields.ExpiryTime > lines[selected].Credential.ExpiryTime) && credential.Verify(lines[index], holder, 0, current.core, r.genesisRoot) == nil {
+			selected, isFound = index, true
+		}
+	}
+	return selected
+}
+
 // checkMember returns an error unless presented has a valid credential of expected.
 func (r *registry) checkMember(presented *x509.Certificate, expected uint64) error {
 	member, err := r.authenticateMember(presented)
