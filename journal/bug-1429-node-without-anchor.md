@@ -6,6 +6,6 @@ Found by an independent test of the gateways (model-labelled). The nodes had pru
 
 **Fix.** While the blocks after a checkpoint are missing, the outbox asks the nodes for a later one.
 
-**Test.** `TestOldCheckpointOfOneNodeStopsNoPayment` failed before.
+**Test.** `TestOldCheckpointOfOneNodeStopsNoPayment` failed before. The script passes.
 
 **Cost.** Only after such a failure, one anchor from each node.
