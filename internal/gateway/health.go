@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +16,11 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-const probeInterval = 500 * time.Millisecond
+const (
+	probeInterval = 500 * time.Millisecond
+	// maxHealthyLagSlots allows for one empty slot.
+	maxHealthyLagSlots = 2
+)
 
 // outageMonitor ends all waits while the gateway has no ready node, or its outbox is stalled. Otherwise its callers
 // would wait without end, although another gateway could settle their payments.
@@ -137,6 +143,26 @@ func (g *Gateway) checkReaders(ctx context.Context) error {
 	return err
 }
 
+// checkReachedStake fails if finality lags, and the stake that none of the nodes reaches could be finalizing without them.
+// While they reach over a third, the whole network has stalled, and no other gateway would do better.
+func (g *Gateway) checkReachedStake(ctx context.Context) error {
+	lag := getFinalityLag(g.Config, g.Outbox.GetStatistics())
+	if lag <= maxHealthyLagSlots {
+		return nil
+	}
+	statuses := sdk.CallSample(ctx, g.Nodes, func(ctx context.Context, client *sdk.Client) (sdk.SyncStatus, error) {
+		return client.GetSyncStatus(ctx)
+	})
+	isConnected := func(status *sdk.SyncStatus) bool {
+		return status.TotalStake == 0 || status.ReachedStake > status.TotalStake/3
+	}
+	if len(statuses) == 0 || slices.ContainsFunc(statuses, isConnected) {
+		return nil
+	}
+	return fmt.Errorf("finality_lag_slots=%d, and a node has reached_stake=%d of total_stake=%d, expected over a third at one node; this site may be cut off",
+		lag, statuses[0].ReachedStake, statuses[0].TotalStake)
+}
+
 func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
 	if err := g.requireCheckedMember(); err != nil {
 		return err
@@ -152,6 +178,18 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 	}
 	if err == nil {
 		err = g.checkReaders(ctx)
+	}
+	if err == nil {
+		err = g.checkReachedStake(ctx)
+	}
+	if err == nil {
+		err = g.instant.CheckClock(ctx)
+	}
+	for index := 0; err == nil && index < len(g.Members); index++ {
+		err = g.instant.CheckCredential(ctx, g.Members[index])
+	}
+	if failure, isClassified := errors.AsType[*gatewayapi.Error](err); isClassified && failure.HTTPStatus == http.StatusServiceUnavailable {
+		return failure
 	}
 	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)

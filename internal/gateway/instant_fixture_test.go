@@ -47,6 +47,8 @@ func runWithBanks(t *testing.T, test func(*testing.T, *instantBanks)) {
 	})
 }
 
+func (b *instantBanks) CheckCredential(context.Context, uint64) error { return nil }
+
 func (b *instantBanks) ListGateways(member uint64) []string {
 	if member >= uint64(len(b.gateways)) {
 		return nil

@@ -45,7 +45,7 @@ func (s *Service) receiveOrder(ctx context.Context, caller peer.Caller, item gat
 		return refuseInvalid(err)
 	}
 	o.item.Member, o.item.ToMember = caller.Member, caller.LocalMember
-	refused, err = s.checkOrder(o)
+	refused, err = s.checkOrder(ctx, o)
 	if refused != nil || err != nil {
 		return answer{Refusal: refused}, err
 	}

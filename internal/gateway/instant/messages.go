@@ -32,6 +32,9 @@ func (s *Service) SendMessage(ctx context.Context, from, to uint64, text string)
 	if s.Peers == nil {
 		return errNoPeers
 	}
+	if err := s.CheckCredential(ctx, from); err != nil {
+		return err
+	}
 	result, err := s.deliverItem(ctx, item, time.Now().Add(MaxTimeout))
 	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v; it may have the message all the same", err)

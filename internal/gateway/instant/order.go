@@ -1,6 +1,7 @@
 package instant
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -107,14 +108,14 @@ func describeReadError(err error) error {
 // getDeadline returns when the beneficiary's answer to o is due.
 func (s *Service) getDeadline(o *order) time.Time { return o.message.StartedAt.Add(s.Timeout) }
 
-// checkOrder returns the refusal that either bank gives o at this time, or nil. An error is no refusal.
-func (s *Service) checkOrder(o *order) (*refusal, error) {
+// checkOrder returns the refusal that either bank gives o at this time, or nil. With an error, the refusal does not count.
+func (s *Service) checkOrder(ctx context.Context, o *order) (*refusal, error) {
 	age := time.Since(o.message.StartedAt).Round(time.Millisecond)
 	if age >= s.Timeout {
-		return newRefusal(reasonLate, "the payment started %s ago, expected less than %s", age, s.Timeout), nil
+		return newRefusal(reasonLate, "the payment started %s ago, expected less than %s", age, s.Timeout), s.CheckClock(ctx)
 	}
 	if age < -maxClockLead {
-		return newRefusal(reasonFutureTime, "the payment starts in %s, expected at most %s; check the clocks", -age, maxClockLead), nil
+		return newRefusal(reasonFutureTime, "the payment starts in %s, expected at most %s; check the clocks", -age, maxClockLead), s.CheckClock(ctx)
 	}
 	return s.checkPolicy(o)
 }

@@ -126,12 +126,15 @@ func (s *Service) runAsk(ctx context.Context, o *order, refused *refusal) (err e
 }
 
 func (s *Service) askBeneficiary(ctx context.Context, o *order) (answer, error) {
-	refused, err := s.checkOrder(o)
+	refused, err := s.checkOrder(ctx, o)
 	if refused != nil || err != nil {
 		return answer{Refusal: refused}, err
 	}
 	if s.Peers == nil {
 		return answer{}, errNoPeers
+	}
+	if err := s.CheckCredential(ctx, o.item.Member); err != nil {
+		return answer{}, err
 	}
 	err = s.Outbox.CheckKey(ctx, o.item.Sender)
 	if errors.Is(err, sdk.ErrKeyNotFound) {
@@ -141,8 +144,8 @@ func (s *Service) askBeneficiary(ctx context.Context, o *order) (answer, error) 
 		return answer{}, err
 	}
 	result, err := s.deliverItem(ctx, o.item, s.getDeadline(o))
-	if err != nil {
-		return answer{Refusal: newRefusal(reasonTimeout, "%v", err)}, nil
+	if err != nil { // The timeout is the other bank's only if this gateway has no fault.
+		return answer{Refusal: newRefusal(reasonTimeout, "%v", err)}, s.checkSending(ctx, o.item.Member)
 	}
 	return result, nil
 }

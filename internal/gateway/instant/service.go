@@ -40,6 +40,7 @@ const (
 
 // Peers is the part of a peer.Endpoint that sends.
 type Peers interface {
+	CheckCredential(ctx context.Context, member uint64) error
 	ListGateways(member uint64) []string
 	Send(ctx context.Context, route peer.Route, method, path string, body []byte) (peer.Response, error)
 }
@@ -64,6 +65,7 @@ type Options struct {
 type Service struct {
 	Options
 	inbox *inbox
+	clock clockCheck
 	// refusals has why this gateway has voided a payment. The chain does not have that.
 	refusals                     *lru.Cache[paymentKey, refusal]
 	ownerRefresh, keyLogThrottle rate.Sometimes
@@ -83,7 +85,7 @@ func New(options Options) *Service {
 	options.Timeout = cmp.Or(options.Timeout, MaxTimeout)
 	refusals, _ := lru.New[paymentKey, refusal](maxRefusalCount) // It fails only for a size below 1.
 	return &Service{
-		Options: options, inbox: newInbox(), refusals: refusals, asks: map[paymentKey]*ask{},
+		Options: options, inbox: newInbox(), refusals: refusals, asks: map[paymentKey]*ask{}, clock: clockCheck{semaphore: make(chan struct{}, 1)},
 		ownerRefresh: rate.Sometimes{Interval: time.Second}, keyLogThrottle: rate.Sometimes{Interval: time.Second},
 	}
 }

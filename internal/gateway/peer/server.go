@@ -154,7 +154,8 @@ func (e *Endpoint) serveConnection(ctx, handshakeContext context.Context, socket
 }
 
 // serveRequest returns an error instead of calling handler.
-func (e *Endpoint) serveRequest(writer http.ResponseWriter, request *http.Request, certificate *x509.Certificate, share *quota, handler http.Handler) *gatewayapi.Error {
+func (e *Endpoint) serveRequest(writer http.ResponseWriter, request *http.Request,
+	certificate *x509.Certificate, share *quota, handler http.Handler) *gatewayapi.Error {
 	caller := GetCaller(request.Context())
 	if !share.limiter.Allow() {
 		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "member=%d exceeds %d requests a second", caller.Member, e.options.Rate)
