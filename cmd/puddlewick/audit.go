@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/audit"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -17,6 +19,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Replay a node's finalized history with the reference implementation",
 		Long: "Verify a node's latest finality proof, and every signature, result and state root from the genesis on.\n" +
 			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right, and current.\n" +
+			"If none is ready, it replays what one of the others has finalized, and marks that as outdated.\n" +
 			"With --archive and no --node, it replays the archive up to its last finality proof, and contacts no node.",
 		Args: cobra.NoArgs,
 	}
@@ -50,18 +53,12 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 	if err != nil {
 		return audit.Summary{}, err
 	}
-	client, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (*sdk.Client, error) {
-		status, err := client.GetSyncStatus(command.Context())
-		if err == nil && status.State != sdk.NodeReady { // Its history may be empty or old, and would pass.
-			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up",
-				client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
-		}
-		if err == nil && status.EarliestSlot > 1 && len(c.archiveLocations) == 0 {
-			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis, or --archive",
-				client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
-		}
-		return client, err
-	})
+	client, err := c.selectAuditedNode(command.Context(), nodes, true)
+	var readinessErr error
+	if errors.Is(err, sdk.ErrSyncing) { // After conflicting finality, the nodes of one chain never become ready.
+		readinessErr = err
+		client, err = c.selectAuditedNode(command.Context(), nodes, false)
+	}
 	if err != nil {
 		return audit.Summary{}, err
 	}
@@ -75,10 +72,32 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 		summary, err := audit.Run(command.Context(), c.network, client, onBlock)
 		return summary, summary.Position, err
 	})
+	switch {
+	case readinessErr != nil && (err == nil || errors.Is(err, sdk.ErrNotCurrent)): // Such a node may have rejected a later block.
+		freshness.IsCurrent, err = false, fmt.Errorf("%w: %w", sdk.ErrNotCurrent, readinessErr)
+	case health.IsNotReady(err):
+		err = fmt.Errorf("%w\n%s", err, health.UnreadyNodeAdvice)
+	}
 	if err := c.recordFreshness(freshness, err); err != nil {
 		return summary, errors.Join(fmt.Errorf("the audit of %s failed", client.URL()), err)
 	}
 	return summary, nil
+}
+
+// selectAuditedNode returns the first of nodes that has the history that the audit needs.
+func (c *connection) selectAuditedNode(ctx context.Context, nodes *sdk.Pool, mustBeReady bool) (*sdk.Client, error) {
+	return sdk.Call(ctx, nodes, func(client *sdk.Client) (*sdk.Client, error) {
+		status, err := client.GetSyncStatus(ctx)
+		if err == nil && mustBeReady && status.State != sdk.NodeReady {
+			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up",
+				client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
+		}
+		if err == nil && status.EarliestSlot > 1 && len(c.archiveLocations) == 0 {
+			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis, or --archive",
+				client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
+		}
+		return client, err
+	})
 }
 
 func (c *connection) runArchiveAudit(command *cobra.Command) (audit.Summary, error) {

@@ -23,7 +23,8 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check a node, its signer and the network's votes, and say what to do",
 		Long: `Check a node and its signer. NODE_DIR holds node.yaml, signer.yaml or both; the network and the
 API's address come from there. Without it, only what the API shows is checked. For a directory
-with only a signer, --node adds the checks that need the chain.
+with only a signer, --node adds the checks that need the chain. Of several nodes the first is
+checked, and its finalized chain is compared with those of the others.
 The exit status is 1 if a check fails, and 0 if there are only warnings.`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -75,8 +76,14 @@ func (f *connectionFlags) openDoctorOptions(arguments, contributionPaths []strin
 	if err != nil {
 		return options, err
 	}
-	options.Client, err = sdk.NewClient(nodeURLs[0], clientOptions)
-	return options, err
+	clients := make([]*sdk.Client, len(nodeURLs))
+	for index, nodeURL := range nodeURLs {
+		if clients[index], err = sdk.NewClient(nodeURL, clientOptions); err != nil {
+			return options, err
+		}
+	}
+	options.Client, options.OtherClients = clients[0], clients[1:]
+	return options, nil
 }
 
 // applyDirectoryDefaults takes the flags that are not set from the node's configuration, or else the signer's.

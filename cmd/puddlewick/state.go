@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/internal/statediff"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -70,6 +71,9 @@ The exit status is 0 only if the states are equal.`,
 			states, err = statediff.LoadPair(command.Context(), sources, sdk.ID(*stateID), options)
 		} else {
 			states, err = loadDivergence(*networkPath, arguments[0])
+		}
+		if health.IsNotReady(err) {
+			return fmt.Errorf("%w\n%s", err, health.UnreadyNodeAdvice)
 		}
 		if err != nil && !errors.Is(err, statediff.ErrFinalityConflict) {
 			return err

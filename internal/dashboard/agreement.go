@@ -2,9 +2,9 @@ package dashboard
 
 import (
 	"context"
-	"errors"
 	"slices"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -23,18 +23,21 @@ func (o *observation) compareFinalizedBlocks() map[string]agreement {
 	_, finalized := o.getBranches()
 	agreements := map[string]agreement{}
 	for _, node := range o.nodes {
-		if !node.hasFinalized() {
-			continue
-		}
-		root, position := node.Finalized.Root, node.Finalized.Header.Position
+		id := health.GetFinalizedBlockID(node.Position)
+		root, position := id.Root, id.Position
 		hasOtherRoot := func(other nodeState) bool {
 			return other.hasFinalized() && other.Finalized.Header.Position == position && other.Finalized.Root != root
 		}
 		switch {
+		case o.finalized == nil:
+		case o.ancestry[id] != agreementUnknown:
+			agreements[node.Name] = o.ancestry[id]
+		case !node.hasFinalized():
+			if o.lacksPosition(finalized, position) {
+				agreements[node.Name] = agreementConflict
+			}
 		case root == o.finalized.Finalized.Root || finalized.roots[root]:
 			agreements[node.Name] = agreementMatch
-		case o.ancestry[root] != agreementUnknown:
-			agreements[node.Name] = o.ancestry[root]
 		case !position.IsBefore(finalized.firstKnownPosition) || slices.ContainsFunc(o.nodes, hasOtherRoot):
 			agreements[node.Name] = agreementConflict
 		}
@@ -42,8 +45,19 @@ func (o *observation) compareFinalizedBlocks() map[string]agreement {
 	return agreements
 }
 
+// lacksPosition reports whether the finalized chain is known to have no block at position. That is all that
+// can be tested of a node with TLS that is not ready, as those of the chain with the lower horizon are (SYNC-RETURN-1).
+func (o *observation) lacksPosition(finalized branch, position types.Position) bool {
+	for root := range finalized.roots {
+		if o.tree[root].Position == position {
+			return false
+		}
+	}
+	return position.IsAfter(finalized.firstKnownPosition) && position.IsBefore(o.finalized.Finalized.Header.Position)
+}
+
 // fetchAncestry asks an agreeing node for its block at each node's finalized position that precedes the downloaded chain.
-func (o *observation) fetchAncestry(ctx context.Context) map[types.Root]agreement {
+func (o *observation) fetchAncestry(ctx context.Context) map[sdk.BlockID]agreement {
 	if o.finalized == nil {
 		return nil
 	}
@@ -53,22 +67,21 @@ func (o *observation) fetchAncestry(ctx context.Context) map[types.Root]agreemen
 	agreements := o.compareFinalizedBlocks()
 	matchingNodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node nodeState) bool { return agreements[node.Name] != agreementMatch })
 	source := slices.MinFunc(matchingNodes, compareHistory)
-	ancestry := map[types.Root]agreement{}
+	ancestry := map[sdk.BlockID]agreement{}
 	for _, node := range o.nodes {
-		root, position := node.Finalized.Root, node.Finalized.Header.Position
-		_, isFetched := ancestry[root]
-		isAtSource := position.GetSlot() >= source.EarliestSlot && position.IsBefore(source.Finalized.Header.Position)
-		if isFetched || !node.hasFinalized() || !position.IsBefore(finalized.firstKnownPosition) || !isAtSource {
+		id := health.GetFinalizedBlockID(node.Position)
+		_, isFetched := ancestry[id]
+		isAtSource := id.Position.GetSlot() >= source.EarliestSlot && id.Position.IsBefore(source.Finalized.Header.Position)
+		if isFetched || id == (sdk.BlockID{}) || !id.Position.IsBefore(finalized.firstKnownPosition) || !isAtSource {
 			continue
 		}
-		header, err := source.Client.GetHeader(ctx, sdk.AtPosition(position))
-		switch {
-		case err == nil && header.Root == root:
-			ancestry[root] = agreementMatch
-		case err == nil || errors.Is(err, sdk.ErrNotFound): // The position has another block or none (API-ID-1).
-			ancestry[root] = agreementConflict
+		switch hasConflict, err := health.DetectConflict(ctx, source.Client, id); {
+		case hasConflict:
+			ancestry[id] = agreementConflict
+		case err == nil && node.hasFinalized():
+			ancestry[id] = agreementMatch
 		default:
-			ancestry[root] = agreementUnknown
+			ancestry[id] = agreementUnknown
 		}
 	}
 	return ancestry

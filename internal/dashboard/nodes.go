@@ -67,7 +67,7 @@ type observation struct {
 	delayHistory []int64
 	transfers    transferSummary
 	// ancestry compares the nodes' finalized blocks that precede the tree with the finalized chain.
-	ancestry map[types.Root]agreement
+	ancestry map[sdk.BlockID]agreement
 	// unresolvedNodes names the nodes of an earlier conflict that have not agreed since.
 	unresolvedNodes map[string]bool
 }

@@ -69,11 +69,14 @@ func buildNodesView(o *observation) (v nodesView) {
 			if client.StateRoot == "" || node.FinalizedSlot > client.FinalizedSlot {
 				client.FinalizedSlot, client.StateRoot = node.FinalizedSlot, abbreviateRoot(node.Finalized.Header.StateRoot)
 			}
-			if agreements[node.Name] == agreementConflict {
-				row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized %s at slot %d", abbreviateRoot(node.Finalized.Root), node.FinalizedSlot)
-			} else if agreements[node.Name] == agreementMatch && row.Condition != conditionDiverged {
-				client.MatchCount++
-			}
+		}
+		switch result := agreements[node.Name]; {
+		case result == agreementConflict && node.hasFinalized():
+			row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized %s at slot %d", abbreviateRoot(node.Finalized.Root), node.FinalizedSlot)
+		case result == agreementConflict:
+			row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized a block of slot %d that the other chain lacks", node.FinalizedSlot)
+		case result == agreementMatch && row.Condition != conditionDiverged:
+			client.MatchCount++
 		}
 		if row.Condition == conditionConflict || row.Condition == conditionDiverged {
 			client.MismatchCount++

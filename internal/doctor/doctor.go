@@ -42,6 +42,8 @@ type Options struct {
 	Network *networkdir.Network
 	// Client may be nil on a host that has only a signer.
 	Client *sdk.Client
+	// OtherClients are nodes whose finalized chains are compared with Client's.
+	OtherClients []*sdk.Client
 	// NodePath, unless it is empty, is a directory with node.yaml, signer.yaml or both.
 	NodePath string
 	// TokenPath, unless it is empty, is the file of Client's token.
@@ -58,8 +60,10 @@ type observation struct {
 	localClockMs int64
 	// duplicateAddress is that of another node with this node's key, or empty (NET-KEY-1).
 	duplicateAddress string
-	node             health.NodeVersion
-	peers            health.Survey
+	// conflictingURL is that of a node that has finalized another chain, or empty.
+	conflictingURL string
+	node           health.NodeVersion
+	peers          health.Survey
 	// core is the head state, or the finalized state of a node that is not ready. With TLS such a
 	// node serves neither. Then core is nil, and only the length of peers is known.
 	core *types.StateCore
@@ -77,6 +81,7 @@ func Examine(ctx context.Context, options Options) (findings []Finding) {
 			findings = append(findings, describeAPIError(err))
 			isTokenRefused = errors.Is(err, sdk.ErrUnauthorized)
 		} else {
+			observed.conflictingURL = findConflictingNode(ctx, options)
 			files.core, files.voting = observed.core, observed.Voting
 			files.isNodeReady = observed.Head != nil
 			findings = examineNode(observed, options.Contributions)
@@ -100,7 +105,7 @@ func describeAPIError(err error) Finding {
 	if errors.Is(err, sdk.ErrUnauthorized) {
 		return newFinding("api", Failure, "Pass --token-file with a valid token of the node's member.", "%v", err)
 	}
-	if isNotReady(err) {
+	if health.IsNotReady(err) {
 		return newFinding("api", Failure, "The node is not ready, and may not know this token's member or key yet. Its log shows the progress.", "%v", err)
 	}
 	return newFinding("api", Failure, "Start the node, or read its log. With TLS, pass --token-file and --ca-file.", "%v", err)
@@ -147,17 +152,12 @@ func observeNode(ctx context.Context, network *networkdir.Network, client *sdk.C
 		status:      status, localClockMs: start.Add(time.Since(start) / 2).UnixMilli(),
 	}
 	err = observed.fetchPeersAndState(ctx, client)
-	if isNotReady(err) && status.State != sdk.NodeReady {
+	if health.IsNotReady(err) && status.State != sdk.NodeReady {
 		peerCount, err := client.GetPeerCount(ctx)
 		observed.peers = make(health.Survey, min(peerCount, math.MaxUint16))
 		return observed, err
 	}
 	return observed, err
-}
-
-// isNotReady reports whether err is the refusal of a node that is not ready (API-AUTH-2).
-func isNotReady(err error) bool {
-	return errors.Is(err, sdk.ErrSyncing) || errors.Is(err, sdk.ErrDiverged) || errors.Is(err, sdk.ErrUpgradeRequired)
 }
 
 func (o *observation) fetchPeersAndState(ctx context.Context, client *sdk.Client) error {

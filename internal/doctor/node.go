@@ -16,6 +16,9 @@ const (
 func checkSync(observed observation) Finding {
 	status, config := observed.status, observed.Chain.Config
 	switch {
+	case observed.conflictingURL != "":
+		return newFinding("sync", Failure, "Stop booking payments, keep all data, and follow the root mismatch runbook.",
+			"finalized roots conflict: this node and %s have finalized different chains", observed.conflictingURL)
 	case status.State == sdk.NodeDiverged:
 		return newFinding("sync", Failure, "Run `puddlewick state diff` on the files that its log names, and install a fixed client or switch to another.",
 			"diverged: the node rejects a block that the network certified")
@@ -29,7 +32,9 @@ func checkSync(observed observation) Finding {
 			"syncing: no peer has the pinned block of --wss-checkpoint; they have pruned it")
 	case status.State != sdk.NodeReady:
 		return newFinding("sync", Failure,
-			"It serves neither signers nor payments until it is ready. Wait. If the phase stays \"connecting\", fix the peers first.",
+			"It serves neither signers nor payments until it is ready. If the phase stays \"connecting\", fix the peers first. "+
+				"Otherwise wait while it makes progress. If it makes none, its peers may have finalized another chain: "+
+				"keep its store, and run doctor with --node THIS_NODE,READY_NODE.",
 			"syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
 	case status.SyncDistance > health.MaxEmptySlots:
 		return newFinding("sync", Failure, "Compare with another member's node: either this node is cut off, or no signer is proposing.",
