@@ -21,3 +21,15 @@ If no node serves its head in a stall, the previous heads stay and the snapshot 
 ## Whose list a file is
 
 Lists are not signed, and a row's `member` is only a claim. The receiving operator chooses the file's name, so that is the one thing that the sender does not control. Requiring a member's name would have silently emptied directories that followed the manual of 0.4.0, which gave `alder.csv` only as an example. Refusing files with several members would not stop a file that has only another member's rows. So other names still work for a member without its own list, and take turns.
+
+## What the fixes cost an instant payment
+
+`bench/instant` with three members, three nodes, 2 s slots and 100 payments a second for 15 s, on five cores of a busy machine. The gateways before and after 1124 to 1126, 1264, 1341, 1423 and 1425 ran alternately. All 1,801 payments of each run settled.
+
+| | Before | After |
+|---|---|---|
+| Payer's median, ms | 526, 544, 529 | 537, 535, 528 |
+| Payer's 99th percentile, ms | 733, 744, 732 | 735, 733, 735 |
+| CPU time of all gateways for a payment, ms | 8.36, 9.31, 8.51 | 8.78, 8.79, 8.22 |
+
+The difference is within the spread of the runs. A stall, and a large key directory, were not measured.
