@@ -8,4 +8,4 @@ Found by an independent review of the promises (model-labelled).
 
 **Test.** `TestStoppedReadersFailTheHealthCheck` failed before.
 
-**Cost.** One more command of the outbox's loop. **Still open:** a gateway all of whose nodes are cut off sees what it would in a stall, and answers 200. So does one with an accepted gap ([763](bug-763-accepted-gap-reports-pending.md)).
+**Cost.** One more command of the outbox's loop. A gateway whose nodes are all cut off has [its own check](bug-1036-cut-off-gateway-is-healthy.md).

@@ -77,6 +77,9 @@ func TestOutboxCatchesUpThroughNodesWithoutBoundCursors(t *testing.T) {
 // The head has 40 unsigned ancestors, each with 65,536 transfers of the member or of another one.
 func TestForgedBranchIsNotReadToItsEnd(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("it hashes 4.5 million transfers")
+	}
 	const blockCount, transferCount = 40, 1 << 16
 	for name, test := range map[string]struct {
 		sender, nodeCount, maxBlockCount int
