@@ -33,3 +33,20 @@ After a restart during a large file, other accounts now wait until fewer than 2,
 `TestResultDoesNotDependOnWhichProcessReachesAPayment` runs a service with a policy and a removable device, restarts, cancellations and commands on one file. All eight seeds failed before the change.
 
 ## Cost
+
+0.4.0 and e5f7e4d7 ran alternately, three times each, on new networks of three nodes of 0.4.0 with 1 s slots. Everything shared four cores of a busy machine, so CPU time says more than wall time. The later commit also has other changes to the SDK, the CSV reader and the gateway, which were not measured apart.
+
+| | 0.4.0 | Later |
+|---|---|---|
+| `BenchmarkConcurrentPay`, 3,333/s for 6 s: CPU seconds | 4.71, 4.46, 4.44 | 4.75, 4.82, 4.31 |
+| Its added latency, p50; p99 in ms | 17.8, 15.9, 16.0; 40, 38, 39 | 15.3, 17.2, 15.9; 30, 40, 38 |
+| Import of 300,000 rows: CPU; wall seconds | 21.4, 21.6, 20.7; 12.8, 12.5, 12.4 | 22.6, 23.3, 19.2; 13.1, 13.6, 12.1 |
+| The same import repeated | 7.9, 8.8, 8.6; 6.1, 6.6, 6.4 | **9.9, 10.5, 10.6; 6.9, 7.3, 7.4** |
+| 40 instant payments: p50; maximum in ms | 444, 443, 442; 509, 501, 510 | 441, 441, 441; 515, 568, 503 |
+| Both gateways' CPU seconds, with their start | 1.58, 1.63, 1.64 | **1.93, 1.80, 1.80** |
+
+The repeated import probably pays for its chunks (1283). One of its two comparisons of each row was removed afterwards, and not measured again. The runs were too short for the pause of 1147. Not measured: the latency of other accounts after a restart, and the fsync of `Submit` in the load generator.
+
+## Size
+
+These fixes were meant to make the outbox smaller, and **did not**. Its 8,219 lines without tests and subpackages, and its storage, grew by about 570: 251 for [the comparison](outbox-decisions.md), 195 for this page with 1146, 1147 and 1422, and 102 for 1283 and 1020. `entry` has four booleans instead of seven. Five functions that decided conflicts are gone, but the new one covers cases that none had: mapped accounts, unread decisions, and files against instant claims. `admission` has two more mode flags, which is the next thing to simplify.

@@ -121,7 +121,8 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 }
 
 func describeUnknownOutcome(cause error, payment outbox.Payment) error {
-	return fmt.Errorf("%w\nthe payment may have settled or may still settle; to follow it without paying twice, repeat the command with --uetr %s", cause, payment.UETR)
+	return fmt.Errorf("%w\nthe payment may have settled or may still settle; to follow it without paying twice, repeat the command with --uetr %s",
+		cause, payment.UETR)
 }
 
 // checkNotRejected gives the exit status for a final result other than settled. Only one that moved no money gets exitRejected.

@@ -83,7 +83,7 @@ func (o *Outbox) resolveVerdicts(ctx context.Context, d *delivery) (err error) {
 	var indices []int
 	comparison := &admission{Outbox: o}
 	for index, payment := range d.batch {
-		if d.isUnfinalized(index) {
+		if d.isUnfinalized(index) || !payment.hasDigest() && d.entries[index].transfer != nil {
 			continue
 		}
 		switch _, v := o.compareEntry(payment, d.entries[index]); {

@@ -27,8 +27,9 @@ func (o *Outbox) CheckWithRetry(ctx context.Context, batch []Payment) ([]Result,
 
 // Enqueue checks the payments and stores them durably, all or none. Without Options.DeliverAll it sends nothing.
 // A payment that the outbox or the finalized chain has already gets its current result; the same UETR with
-// another sender, recipient, amount or digest gives ErrConflict; with Options.DeliverAll, only once the UETR is decided. Both accounts must exist in the finalized
-// state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
+// another sender, recipient, amount or digest gives ErrConflict; with Options.DeliverAll, only once the UETR is decided.
+// Both accounts must exist in the finalized state.
+// Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
 // or for an account that it has not seen, and then retries until ctx ends. After an error without
 // ErrPossiblyQueued, this call has stored nothing.
 // While neither the outbox nor any node has some of the member's transfers, a new payment gives sdk.ErrHistoryUnavailable.

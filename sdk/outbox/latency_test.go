@@ -156,7 +156,8 @@ func TestRepeatedBatchDoesNotBlockOtherCalls(t *testing.T) {
 			startTime, longestWait := time.Now(), time.Duration(0)
 			go func() {
 				defer isFinished.Store(true)
-				if results, err := repeatBatch(); err != nil || slices.ContainsFunc(results, func(result outbox.Result) bool { return result.Status != sdk.StatusSettled }) {
+				results, err := repeatBatch()
+				if err != nil || slices.ContainsFunc(results, func(result outbox.Result) bool { return result.Status != sdk.StatusSettled }) {
 					f.t.Errorf("%s has error=%v or an unsettled result, expected every payment to be settled", name, err)
 				}
 			}()

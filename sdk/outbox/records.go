@@ -110,7 +110,8 @@ func (e *environment) findSenderIndex(known []Result, sender uint64) int {
 	return e.findMemberIndex(known, sender)
 }
 
-// findMemberResult returns the queued payment or the decision with uetr of the member of sender, or nil. With isUnread, only a duplicate shows that there is one.
+// findMemberResult returns the queued payment or the decision with uetr of the member of sender, or nil.
+// With isUnread, only a duplicate shows that there is one.
 func (p *paymentTable) findMemberResult(uetr UETR, sender uint64) (_ *Result, isUnread bool, _ error) {
 	records, err := p.findUETRRecords(uetr)
 	known := records.listResults()
