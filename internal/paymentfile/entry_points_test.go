@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // entryPoint reads one message. The error is also its payment's restriction, and file is nil unless the message has a result to report.
@@ -61,7 +63,6 @@ func TestEveryEntryPointRefusesEveryMutation(t *testing.T) {
 		{`</GrpHdr>`, formatAgent("InstdAgt", "CCCCDEFF") + "$0"}, {`</TX>`, formatAgent("InstgAgt", "CCCCDEFF") + "$0"},
 		{`</TX>`, "<InstdAgt><FinInstnId><BICFI>BBBBFRPP</BICFI><Bicfi>AAAADEFF</Bicfi></FinInstnId></InstdAgt>$0"},
 		{`(?s)</GrpHdr>(.*)</TX>`, formatAgent("InstdAgt", "AAAADEFF") + "</GrpHdr>$1" + formatAgent("InstdAgt", "BBBBFRPP") + "</TX>"},
-		{`(?s)^(.*?)>E1<`, `<?xml version="1.0" encoding="ISO-8859-1"?>$1>März<`},
 		{`<Document`, `$0 xmlns:a="` + strings.Repeat("a", 1000) + `"`}, {`^`, strings.Repeat(`<?xml version="1.0" encoding="ISO-8859-1"?>`, 100)},
 		{`</MsgId>`, "$0" + strings.Repeat("<BtchBookg>false</BtchBookg>", 1000)},
 	}
@@ -127,15 +128,52 @@ func TestNewRefusalsKeepTheIdentityOfPaidMessages(t *testing.T) {
 }
 
 func TestResavedMessageIsNoNewPayment(t *testing.T) {
-	for _, id := range []string{"E1", "März", "Łódź", "ÁÍÝ"} {
+	for _, id := range []string{"E1", "März", "Łódź", "ÁÍÝ", "März &#8211; 1", "ä&#8364;", "E&#321;", "Š", "ą", "ĄŻ", "Ä ", "<![CDATA[ä]]>", "E\u00a0"} {
 		text := `<?xml version="1.0" encoding="ISO-8859-2"?>` + editPacs("<UETR>U1</UETR>", "", "E1", id)
-		original := strings.NewReplacer("ä", "\xe4", "Ł", "\xa3", "ó", "\xf3", "ź", "\xbc", "Á", "\xc1", "Í", "\xcd", "Ý", "\xdd").Replace(text)
+		original, err := charmap.ISO8859_2.NewEncoder().String(text)
+		requireNoError(t, err)
 		expected := describeAcceptedPayment(original, newOptions(t))
 		for index, saved := range []string{text, "\ufeff" + text, encodeUTF16(t, text), strings.Replace(text, "ISO-8859-2", "UTF-8", 1)} {
 			actual := describeAcceptedPayment(saved, newOptions(t))
-			if mustBePaid := id == "E1" || index == 3; expected == "" || actual != expected && (actual != "" || mustBePaid) {
+			if mustBePaid := original == text || index == 3; expected == "" || actual != expected && (actual != "" || mustBePaid) {
 				t.Errorf("id=%q form=%d: payment=%q, expected %q", id, index, actual, expected)
 			}
+		}
+	}
+}
+
+func TestDeclaredEncodingRestrictsOnlyADerivedUETR(t *testing.T) {
+	for name, entry := range listEntryPoints(t) {
+		for id, isResaved := range map[string]bool{"März": true, "mensilità": true, "M&#228;rz &#321;": false, "&#195;&#164;": false} {
+			text := `<?xml version="1.0" encoding="ISO-8859-1"?>` + strings.Replace(entry.message, ">E1<", ">"+id+"<", 1)
+			_, err := entry.read(text)
+			requireNoError(t, err)
+			if _, err = entry.read(regexp.MustCompile(`<UETR>.*</UETR>`).ReplaceAllString(text, "")); (err != nil) != (isResaved && name != "return") {
+				t.Errorf("%s: id=%q without a UETR: error=%v, expected one only for a derived UETR of a re-saved message", name, id, err)
+			}
+		}
+	}
+}
+
+func TestReturnNamesItsBanksInAnyElement(t *testing.T) {
+	const payer, beneficiary = "AAAADEFF", "BBBBFRPP"
+	formatParties := func(parent, debtor, creditor string) string {
+		return "<" + parent + ">" + formatAgent("DbtrAgt", debtor) + formatAgent("CdtrAgt", creditor) + "</" + parent + ">"
+	}
+	for _, elements := range []string{
+		formatAgent("InstgAgt", beneficiary) + formatAgent("InstdAgt", payer) + formatParties("RtrChain", "CCCCDEFF", "CCCCDEFF"),
+		formatParties("RtrChain", beneficiary, payer), formatParties("OrgnlTxRef", payer, beneficiary),
+		"<RtrChain><Dbtr>" + formatAgent("Agt", beneficiary) + "</Dbtr>" + formatAgent("IntrmyAgt1", payer) + formatAgent("CdtrAgt", "CCCCDEFF") + "</RtrChain>",
+		"<RtrChain><Cdtr><Pty/></Cdtr><CdtrAgt><FinInstnId><Nm>A</Nm></FinInstnId></CdtrAgt></RtrChain>" + formatParties("OrgnlTxRef", payer, beneficiary),
+	} {
+		elements = strings.Replace(elements, "<OrgnlTxRef>", `<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">70</IntrBkSttlmAmt>`, 1)
+		message, err := ReadReturn(strings.Replace(paymentReturn, "</TxInf>", elements+"</TxInf>", 1), newOptions(t))
+		requireNoError(t, err)
+		requireNoError(t, message.Payments[0].Restriction)
+		original := message.Original
+		if original.Sender == nil || original.Recipient == nil || *original.Sender != 1 || *original.Recipient != 2 ||
+			(original.Amount == 7000) != strings.Contains(elements, "OrgnlTxRef") {
+			t.Errorf("%s: original=%+v, expected sender 1, recipient 2 and the amount of OrgnlTxRef", elements, original)
 		}
 	}
 }

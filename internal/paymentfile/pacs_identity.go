@@ -3,7 +3,6 @@ package paymentfile
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -54,20 +53,27 @@ func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) 
 	return UETR(uuid.NewHash(sha256.New(), uuid.Nil, []byte(strings.Join(fields, "\x00")), 4)), nil
 }
 
-// checkDeclaredEncoding returns the Payment.Restriction of ids that are UTF-8 although the declaration names another encoding, as
+// errResavedIDs is the Payment.Restriction of a derived UETR whose ids may be UTF-8 although the declaration names another encoding, as
 // after an editor has saved the file. They are still decoded as declared, because such a file may have been paid under that UETR.
-func (s *xmlScanner) checkDeclaredEncoding(messageID string, details *Details) error {
-	if s.declaredEncoding == nil {
-		return nil
-	}
-	for _, id := range [...]string{messageID, details.InstructionID, details.EndToEndID, details.TransactionID} {
-		// Encoding fails for the replacement of a byte that the declared encoding lacks.
-		if written, err := s.declaredEncoding.NewEncoder().String(id); err != nil || written != id && utf8.ValidString(written) {
-			return fmt.Errorf("id=%q is not written in the encoding that the XML declaration names, which would change a derived UETR; "+
-				"import the original file, or declare UTF-8", id)
+var errResavedIDs = errors.New("the file has UTF-8 text, which is not the encoding that its XML declaration names and would change a derived UETR; " +
+	"import the original file, or declare UTF-8")
+
+// utf8Detector receives the bytes of a document before their conversion, which character references and trimming have not changed.
+type utf8Detector struct {
+	hasUTF8Text bool   // Some text between two tags is valid UTF-8, and not ASCII.
+	text        []byte // Since the last tag's start.
+}
+
+func (d *utf8Detector) Write(data []byte) (int, error) {
+	for _, value := range data {
+		if value != '<' {
+			d.text = append(d.text, value)
+			continue
 		}
+		d.hasUTF8Text = d.hasUTF8Text || utf8.Valid(d.text) && utf8.RuneCount(d.text) < len(d.text)
+		d.text = d.text[:0]
 	}
-	return nil
+	return len(data), nil
 }
 
 // getSenderIdentifier returns the first identifier of the sender, whatever --parties and --mapping say.

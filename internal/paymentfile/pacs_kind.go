@@ -2,9 +2,9 @@ package paymentfile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -44,6 +44,8 @@ func (r *pacsReader) readTransferIdentity(query *xmlQuery, transaction *xmlEleme
 	} else {
 		sender := getSenderIdentifier(query, transaction, r.header)
 		payment.UETR, uetrError = deriveUETR(sender, cmp.Or(date, r.getCreationDate()), r.builder.file.MessageID, details)
+		text := r.builder.file.MessageID + details.InstructionID + details.EndToEndID + details.TransactionID
+		details.dependsOnEncoding = utf8.RuneCountInString(text) < len(text)
 	}
 	payment.Sender, senderError = resolveParty(query, senderRole, transaction, r.header, r.builder.options)
 	payment.Recipient, recipientError = resolveParty(query, recipientRole, transaction, r.header, r.builder.options)
@@ -52,7 +54,7 @@ func (r *pacsReader) readTransferIdentity(query *xmlQuery, transaction *xmlEleme
 
 // readReturnIdentity leaves the UETR and the accounts to the original payment, and records what the message says about that.
 func (r *pacsReader) readReturnIdentity(query *xmlQuery, transaction *xmlElement, _ string, payment *Payment) []error {
-	original, options := &r.instant.Original, r.builder.options
+	original, referenceQuery := &r.instant.Original, &xmlQuery{} // The latter's error is only a restriction.
 	payment.details.EndToEndID, payment.details.TransactionID = query.getIdentifier(transaction, "OrgnlEndToEndId"), query.getIdentifier(transaction, "RtrId")
 	var uetrError, groupError, amountError, senderError, recipientError error
 	if element := query.getElement(transaction, "OrgnlUETR"); element != nil {
@@ -61,19 +63,32 @@ func (r *pacsReader) readReturnIdentity(query *xmlQuery, transaction *xmlElement
 	if isGroupReturn := query.getText(r.header, "GrpRtr"); isGroupReturn != "" && !isFalse(isGroupReturn) {
 		groupError = fmt.Errorf("GrpRtr=%.20q, expected false: a return concerns one transaction", isGroupReturn)
 	}
-	if element := query.getElement(transaction, "OrgnlIntrBkSttlmAmt"); element != nil {
+	element := cmp.Or(query.getElement(transaction, "OrgnlIntrBkSttlmAmt"), referenceQuery.getElement(transaction, "OrgnlTxRef", "IntrBkSttlmAmt"))
+	if element != nil {
 		if original.Amount, amountError = r.parseMoney(element.name, element); amountError == nil && original.Amount == 0 {
-			amountError = errors.New("OrgnlIntrBkSttlmAmt=0, expected a positive amount")
+			amountError = fmt.Errorf("%s=0, expected a positive amount", element.name)
 		}
 	}
-	resolveAgent := func(role partyRole) (*uint64, error) {
-		if getAgent(query, role, transaction, r.header) == nil || options.Parties == PartiesNone {
-			return nil, nil
-		}
-		account, err := resolveParty(query, role, transaction, r.header, options)
-		return &account, err
+	original.Recipient, senderError = r.resolveReturnAgent(referenceQuery, transaction, senderRole,
+		"RtrChain/DbtrAgt", "RtrChain/Dbtr/Agt", "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt")
+	original.Sender, recipientError = r.resolveReturnAgent(referenceQuery, transaction, recipientRole,
+		"RtrChain/IntrmyAgt1", "RtrChain/CdtrAgt", "RtrChain/Cdtr/Agt", "OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt")
+	return []error{uetrError, groupError, r.refuseContent(cmp.Or(amountError, senderError, recipientError, referenceQuery.err))}
+}
+
+// resolveReturnAgent returns the account of the role's agent or, without one, of the first of paths that has an identifier. It is nil if none has.
+func (r *pacsReader) resolveReturnAgent(query *xmlQuery, transaction *xmlElement, role partyRole, paths ...string) (*uint64, error) {
+	options, parent, header := r.builder.options, transaction, r.header
+	isNamed := getAgent(query, role, parent, header) != nil
+	for index := 0; index < len(paths) && !isNamed; index++ {
+		names := strings.Split(paths[index], "/")
+		parent, header, role.agents = query.getElement(transaction, names[:len(names)-1]...), nil, names[len(names)-1:]
+		isNamed = len(getAgentIdentifiers(query, role, parent, header)) > 0
 	}
-	original.Recipient, senderError = resolveAgent(senderRole)
-	original.Sender, recipientError = resolveAgent(recipientRole)
-	return []error{uetrError, groupError, r.refuseContent(cmp.Or(amountError, senderError, recipientError))}
+	if !isNamed || options.Parties == PartiesNone {
+		return nil, nil
+	}
+	options.Parties = PartiesAgents
+	account, err := resolveParty(query, role, parent, header, options)
+	return &account, err
 }

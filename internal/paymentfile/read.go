@@ -45,6 +45,8 @@ type Details struct {
 	DeadlineMs int64
 	// Digest covers the business details, so that a reused UETR can be told from a repeated payment.
 	Digest [16]byte
+	// dependsOnEncoding is set if the UETR is derived from an id that is not ASCII.
+	dependsOnEncoding bool
 }
 
 // GetDetails returns the zero value for a CSV row.

@@ -29,8 +29,8 @@ type InstantMessage struct {
 // OriginalPayment is what a return says about the payment that it returns. A field is zero if the return omits its element.
 type OriginalPayment struct {
 	UETR   UETR   // OrgnlUETR
-	Amount uint64 // OrgnlIntrBkSttlmAmt
-	// Sender and Recipient are the accounts of the return's InstdAgt and InstgAgt in the mapping.
+	Amount uint64 // OrgnlIntrBkSttlmAmt, or the amount in OrgnlTxRef
+	// Sender and Recipient are the accounts of the return's InstdAgt and InstgAgt, or of the agents that stand for them, in the mapping.
 	Sender, Recipient *uint64
 }
 

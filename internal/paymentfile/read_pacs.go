@@ -77,6 +77,9 @@ func (r *pacsReader) finishMessage() {
 	for index := range file.Payments {
 		payment := &file.Payments[index]
 		payment.Restriction = cmp.Or(payment.Restriction, r.envelopeRestriction, file.EnvelopeError)
+		if payment.details.dependsOnEncoding && r.detector != nil && r.detector.hasUTF8Text {
+			payment.Restriction = errResavedIDs
+		}
 	}
 }
 
@@ -184,7 +187,6 @@ func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	payment.Restriction = cmp.Or(
 		timing.restriction, options.checkRouting(query, transaction), options.checkStructure(query, transaction, r.header),
 		checkGroupAgent(query, senderRole, transaction, r.header, options), checkGroupAgent(query, recipientRole, transaction, r.header, options),
-		r.checkDeclaredEncoding(r.builder.file.MessageID, payment.details),
 	)
 	var amountError error
 	payment.Amount, amountError = r.parseMoney(r.kind.amountName, query.getElement(transaction, r.kind.amountName))

@@ -10,7 +10,6 @@ import (
 	"io"
 	"strings"
 
-	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 )
 
@@ -52,9 +51,9 @@ type xmlScanner struct {
 	byteOffset int64
 	// isSequential disables readFollowingTransactions.
 	isSequential bool
-	// declaredEncoding is nil for UTF-8 and UTF-16.
-	declaredEncoding encoding.Encoding
-	conversionCount  int
+	// detector is nil for UTF-8 and UTF-16.
+	detector        *utf8Detector
+	conversionCount int
 	// declarations are the xmlns:prefix attributes of the open elements, and declarationCounts has their count outside each depth.
 	declarations      []xml.Attr
 	declarationCounts [MaxXMLDepth + 1]int
@@ -82,8 +81,9 @@ func newXMLScanner(text *bufio.Reader) *xmlScanner {
 		if err != nil {
 			return nil, err
 		}
-		if s.elementCount == 0 { // Afterwards a validator may be reading the field.
-			s.declaredEncoding = declared
+		if s.elementCount == 0 { // A later declaration follows the message.
+			s.detector = &utf8Detector{}
+			input = io.TeeReader(input, s.detector)
 		}
 		return declared.NewDecoder().Reader(input), nil
 	}

@@ -1,0 +1,182 @@
+package paymentfile
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	iso4217 "github.com/bojanz/currency"
+)
+
+var (
+	// getRemarkPattern matches words in parentheses after a label or a value.
+	getRemarkPattern = compileLazyPattern(`([\pL0-9]) *\([0-9 ]*\pL[^():=]*\)`)
+	// getNextTextPattern captures the start of a further text in one cell: after a delimiter, or as a label after a value.
+	getNextTextPattern = compileLazyPattern(`[` + csvDelimiters + `] *(\pL)|[:=] *[^ :=]+(?: [^ \pL]+| [A-Z]{3})* +(\pL[\pL ]*[:=])`)
+	// getTitleValuePattern matches the separator between a label and its value in one text, or the start of a value that needs none.
+	getTitleValuePattern = compileLazyPattern(`[:=` + csvDelimiters + `]| [-+(\p{Sc}]?[0-9]`)
+	getWordPattern       = compileLazyPattern(`\pL+[` + csvDelimiters + `]?`)
+	labelNoisePattern    = regexp.MustCompile(` in$|[^\pL]`)
+
+	// These match a lowercase label without labelNoisePattern.
+	getTotalLabelPattern = compileLazyPattern(`^(grand|batch|file|payments?|control|ctrl)?(totals?|sum|summe|amount)(amount|sum|value)?$|^gesamt(betrag|summe)$`)
+	getCountLabelPattern = compileLazyPattern(
+		`^(total)?((number|no|nb)of)?(payment|transaction|transfer|tx|row|record|item)(s|s?count)$|^(total)?count$|^anzahl$`)
+	getStatusLabelPattern = compileLazyPattern(`^(batch|file|run|payment|approval)?status$|^(batch|file|run|payment|approval)state$|^((on)?hold|approved|cancell?ed)$`)
+)
+
+// These exceed the comma count of any amount, and the length of any known label.
+const maxJoinCount, maxLabelLength = 10, 64
+
+// labelKind is what a text above the header says about its value.
+type labelKind int
+
+const (
+	labelNone labelKind = iota
+	labelDescription
+	labelTotal
+	labelCount
+	labelStatus
+	labelCurrency
+	labelDate
+)
+
+func classifyLabel(label string) labelKind {
+	if len(label) < len("due") || len(label) > maxLabelLength {
+		return labelNone
+	}
+	switch name := labelNoisePattern.ReplaceAllString(strings.ToLower(label), ""); {
+	case name == "payments", name == "transfers", name == "transactions": // As in "Payments 2027".
+		return labelNone
+	case getTotalLabelPattern().MatchString(name):
+		return labelTotal
+	case getCountLabelPattern().MatchString(name):
+		return labelCount
+	case getStatusLabelPattern().MatchString(name), name == "state":
+		return labelStatus
+	default:
+		return map[columnKind]labelKind{columnDescriptive: labelDescription, columnCurrency: labelCurrency, columnDate: labelDate}[classifyColumn(name)]
+	}
+}
+
+// titleField is a cell above the header, or one of several texts in it.
+type titleField struct {
+	lineIndex, cellIndex int
+	kind                 labelKind
+	// text is label and value together, without remarks and without currencyCodes.
+	text, label, value string
+	currencyCodes      []string
+	// joinedValue is the longest amount that value and the next cells form. canBeSplit is set if an unquoted comma may be part of the value.
+	joinedValue string
+	canBeSplit  bool
+}
+
+// titleLine is a line above the header.
+type titleLine struct {
+	compactText string // Without spaces.
+	cells       []string
+	fields      []titleField
+}
+
+func parseTitleLine(lineIndex int, text string, delimiter rune) titleLine {
+	line := titleLine{compactText: removeSpaces(text)}
+	if line.cells, _ = parseHeader(nil, text, delimiter); line.cells == nil { // Such as one line of a wrapped cell.
+		line.cells = strings.Split(strings.ReplaceAll(text, `"`, ""), string(delimiter))
+	}
+	for cellIndex, cell := range line.cells {
+		for cell = getRemarkPattern().ReplaceAllString(trimCell(cell), "$1"); cell != ""; {
+			field, end := titleField{lineIndex: lineIndex, cellIndex: cellIndex}, len(cell)
+			if match := getNextTextPattern().FindStringSubmatchIndex(cell); match != nil {
+				end = max(match[2], match[4])
+			}
+			field.parseText(cell[:end])
+			line.fields, cell = append(line.fields, field), cell[end:]
+		}
+	}
+	return line
+}
+
+func removeSpaces(text string) string { return strings.ReplaceAll(text, " ", "") }
+
+func (f *titleField) parseText(text string) {
+	text = getWordPattern().ReplaceAllStringFunc(text, func(word string) string {
+		if code := strings.TrimRight(word, csvDelimiters); iso4217.IsValid(code) {
+			f.currencyCodes, word = append(f.currencyCodes, code), " "
+		}
+		return word
+	})
+	f.text = trimCell(strings.TrimSuffix(strings.TrimRight(text, " "+csvDelimiters), " -"))
+	f.label = f.text
+	if match := getTitleValuePattern().FindStringIndex(f.text); match != nil {
+		f.label, f.value = trimCell(f.text[:match[0]]), trimCell(f.text[match[0]+1:])
+	}
+	f.kind = classifyLabel(f.label)
+}
+
+// listTitleFields pairs each known label with the rest of its text, the next text, or if that is a label too, the cell below.
+func listTitleFields(rows *table) (fields []titleField) {
+	lines := make([]titleLine, rows.headerStartIndex+1)
+	for index, text := range rows.titleLines[:rows.headerStartIndex] {
+		lines[index] = parseTitleLine(index, text, rows.reader.Comma)
+	}
+	for lineIndex, line := range lines {
+		for index, field := range line.fields {
+			if field.kind == labelNone || field.kind == labelDescription {
+				continue
+			}
+			below := lines[lineIndex+1].fields
+			start, exists := slices.BinarySearchFunc(below, field.cellIndex, func(other titleField, cellIndex int) int { return cmp.Compare(other.cellIndex, cellIndex) })
+			source, following := field, line.fields[index+1:]
+			if !exists || len(following) > 0 && (following[0].kind == labelNone || following[0].kind == field.kind) { // Otherwise it is a row of labels.
+				source = field.takeValue(source, following)
+			}
+			if exists && !field.hasValue() && (field.kind != labelTotal || containsDigit(below[start].text)) {
+				source = field.takeValue(source, below[start:start+1])
+			}
+			if field.joinedValue = field.value; rows.reader.Comma == ',' && (field.kind == labelTotal || field.kind == labelCount) {
+				// Below a row of labels, only a surplus cell belongs to the value before it.
+				field.joinCells(lines[source.lineIndex], source.cellIndex, source.lineIndex == lineIndex || len(lines[lineIndex+1].cells) > len(line.cells))
+			}
+			if field.hasValue() {
+				fields = append(fields, field)
+			}
+		}
+	}
+	return fields
+}
+
+func (f *titleField) hasValue() bool {
+	return f.value != "" || f.kind == labelCurrency && len(f.currencyCodes) > 0
+}
+
+// takeValue completes a label from the next texts, and returns the one that has its value, which is initially source.
+func (f *titleField) takeValue(source titleField, texts []titleField) titleField {
+	for _, next := range texts {
+		isCurrencyOfTotal := f.kind == labelTotal && isAmountAffix(next.text)
+		if !isCurrencyOfTotal && (f.hasValue() || next.kind != labelNone && f.kind != labelStatus) { // A status may be any word.
+			break
+		}
+		if f.currencyCodes = append(f.currencyCodes, next.currencyCodes...); !isCurrencyOfTotal {
+			f.value, source = next.text, next
+		}
+	}
+	return source
+}
+
+// joinCells takes the cell that ends with the value.
+func (f *titleField) joinCells(line titleLine, cellIndex int, canJoin bool) {
+	value, cells := f.value, line.cells[cellIndex:]
+	for index := 1; index < min(len(cells), maxJoinCount) && containsDigit(value); index++ {
+		cell := trimCell(cells[index])
+		if !startsWithDigit(cell) || !strings.Contains(line.compactText, removeSpaces(cells[index-1]+","+cells[index])) {
+			break // A quote is between them.
+		}
+		value += "," + cell
+		if _, number, suffix := splitAmount(value); hasNumberSyntax(number) {
+			if f.canBeSplit = true; canJoin && isAmountAffix(suffix) {
+				f.joinedValue = value
+			}
+		}
+	}
+}
