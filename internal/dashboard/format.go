@@ -62,3 +62,14 @@ func formatMember(core *types.StateCore, member uint64) string {
 	}
 	return fmt.Sprintf("%s (%d)", governance.GetMemberName(core, member), member)
 }
+
+// formatPosition returns the slot and, for a segment, which one it is.
+func formatPosition(position types.Position) string {
+	switch {
+	case !position.IsSegment():
+		return fmt.Sprint(position.GetSlot())
+	case position.GetView() == 0:
+		return fmt.Sprintf("%d, segment %d", position.GetSlot(), position.GetNumber())
+	}
+	return fmt.Sprintf("%d, segment %d of view %d", position.GetSlot(), position.GetNumber(), position.GetView())
+}

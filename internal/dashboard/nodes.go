@@ -199,7 +199,7 @@ func (o *observation) isFollowingHead(node *nodeState) bool {
 	if !node.hasHead() || o.isIsolated(node) && !o.isIsolated(o.head) {
 		return false
 	}
-	isOnFork := o.lacksFinalizedBlock(node) && node.HeadSlot >= o.finalized.FinalizedSlot
+	isOnFork := o.lacksFinalizedBlock(node) && !node.Head.Header.Position.IsBefore(o.finalized.Finalized.Header.Position)
 	return !isOnFork && node.HeadSlot+2 >= o.head.HeadSlot
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // numberQueryPattern accepts digits in groups of three, as the page prints them.
-var numberQueryPattern = regexp.MustCompile(`^(account|slot|block)? ?(\d+|\d{1,3}(?:,\d{3})+)$`)
+var numberQueryPattern = regexp.MustCompile(`^(account|slot|block|position)? ?(\d+|\d{1,3}(?:,\d{3})+)$`)
 
 // abbreviatedRootPattern accepts at least the digits of abbreviateRoot, so that two blocks of the timeline do not match.
 var abbreviatedRootPattern = regexp.MustCompile(`^0x[0-9a-f]{10,63}$`)
@@ -52,7 +52,8 @@ type searcher struct {
 	pageNumber int
 }
 
-// findCards takes a number as both a slot and an account index, unless "slot" or "account" precedes it.
+// findCards takes a number as both a slot and an account index, unless "slot" or "account" precedes it,
+// or it is high enough to be a segment's position.
 func (s searcher) findCards(query string) []card {
 	query = normalizeQuery(query)
 	kind, number, isNumber := parseNumberQuery(query)
@@ -70,6 +71,8 @@ func (s searcher) findCards(query string) []card {
 		return []card{s.findUETR(uetr, sender)}
 	case query == string(sdk.Head) || query == string(sdk.Finalized):
 		return []card{s.findBlock(sdk.ID(query))}
+	case isNumber && number >= types.SegmentBase && kind != "account":
+		return []card{s.findSegment(number)}
 	case isNumber && kind == "":
 		return []card{s.findAccount(number), s.findSlot(number)}
 	case isNumber && kind == "account":

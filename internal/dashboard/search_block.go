@@ -46,7 +46,7 @@ func (s searcher) findBlockByRoot(root types.Root) card {
 	}
 	result.Notice = "This block is on a fork. Search for a transfer's id to see its status on the chain."
 	if result.Fields == nil {
-		result.Title = fmt.Sprintf("Block at slot %d", fork.Position.GetSlot())
+		result.Title = "Block at slot " + formatPosition(fork.Position)
 		result.Fields = []field{
 			{Name: "Status", Value: "not on the chain; the nodes no longer serve its content"},
 			{Name: "Time", Value: formatSlotTime(s.config, fork.Position.GetSlot())},
@@ -63,6 +63,13 @@ func (s searcher) findBlock(id sdk.ID) card {
 	return s.queryNodes("Block "+string(id), noBlockNotice, func(ctx context.Context, client *sdk.Client) (card, error) {
 		return s.fetchBlockCard(ctx, client, id)
 	})
+}
+
+func (s searcher) findSegment(encodedPosition uint64) card {
+	if encodedPosition >= types.MaxSlot {
+		return card{Title: "No result", Notice: noBlockNotice}
+	}
+	return s.findBlock(sdk.AtPosition(types.DecodePosition(encodedPosition)))
 }
 
 func (s searcher) findBlockByPrefix(prefix string) card {
@@ -98,7 +105,7 @@ func (s searcher) fetchBlockCard(ctx context.Context, client *sdk.Client, id sdk
 		finalized = signed.Header.Position
 	}
 	return card{
-		Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.GetSlot()), Fields: s.describeBlock(signed, isFinalized),
+		Title: "Block at slot " + formatPosition(signed.Header.Position), Fields: s.describeBlock(signed, isFinalized),
 		Transfers: s.selectTransferPage(signed.Root().String(), []types.SignedBlock{*signed}, finalized), canChange: !isFinalized,
 	}, nil
 }

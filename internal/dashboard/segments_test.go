@@ -116,3 +116,44 @@ func TestTransferPagesSpanSegments(t *testing.T) {
 		expectEqual(t, "index, sender and unfinalized", fmt.Sprint(row.Index, row.Sender, strings.Contains(row.Result, "not final")), expected)
 	}
 }
+
+// Bug 1361. Node 0 answered before the slot's later segments were made.
+func TestNodeAtAnEarlierSegmentFollowsTheChain(t *testing.T) {
+	f, segments := newSegmentFixture()
+	f.setPosition(0, segments[0], segments[0])
+	expectEqual(t, "verdict", f.buildView().Verdict.Title, "Finalizing")
+	f.setPosition(0, f.addSegment(segments[0], types.NewSegmentPosition(101, 1, 1), 0), segments[0])
+	expectEqual(t, "verdict with a head on a fork", f.buildView().Verdict.Title, "Nodes do not follow the chain")
+}
+
+// Bug 1362.
+func TestRootAgreementNamesTheSegmentAndCountsOnlyReadyNodes(t *testing.T) {
+	f, _ := newSegmentFixture()
+	page, err := renderTemplate("overview", f.buildView())
+	expectEqual(t, "error", err, nil)
+	for _, label := range []string{">101, segment 1<", ">101, segment 2<", ">101, segment 1 of view 1<"} {
+		expectEqual(t, "the table has "+label, strings.Contains(string(page), label), true)
+	}
+	f.setPosition(0, sdk.Header{}, f.headers[0])
+	f.nodes[0].State, f.nodes[0].Phase = sdk.NodeSyncing, "state"
+	expectEqual(t, "heron's uncompared count", f.buildView().Clients[1].GetUncomparedCount(), 1)
+}
+
+// Bug 1364.
+func TestSearchAcceptsAPosition(t *testing.T) {
+	network := sdktest.NewNetwork(1, 1)
+	network.AddBlock()
+	network.AddSegment()
+	network.AddSegment()
+	network.FinalizeHead()
+	s := searcher{ctx: t.Context(), config: network.Config, clients: []*sdk.Client{network.Nodes[0].NewClient()}}
+	position := types.NewSegmentPosition(1, 0, 2).String()
+	for query, expected := range map[string]string{
+		position: "Block at slot 1, segment 2", "position " + position: "Block at slot 1, segment 2",
+		types.NewSegmentPosition(1, 0, 9).String(): noBlockNotice, "18446744073709551615": noBlockNotice,
+	} {
+		if cards := s.findCards(query); len(cards) != 1 || cards[0].Title != expected && cards[0].Notice != expected {
+			t.Errorf("query=%q gives %+v, expected one card with %q", query, cards, expected)
+		}
+	}
+}

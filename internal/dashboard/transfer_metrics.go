@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -46,6 +48,8 @@ type metricsReading struct {
 type latencyIncrease struct {
 	time      time.Time
 	latencies histogram
+	// previousFinalizedCount is transferMetrics.finalizedCount before that poll.
+	previousFinalizedCount uint64
 }
 
 // transferSummary is what the nodes' metrics say about transfers.
@@ -53,6 +57,8 @@ type transferSummary struct {
 	// latencies covers latencyWindow up to lastFinalityTime. It is empty until a transfer has become final.
 	latencies        histogram
 	lastFinalityTime time.Time
+	// finalizedCount is the chain's transfers since the start of that window. A node times only those that its present process acknowledged.
+	finalizedCount uint64
 	// pendingCount is the sum over the nodeCount nodes that answer and have been read. A node counts only what it has acknowledged.
 	pendingCount uint64
 	nodeCount    int
@@ -63,10 +69,27 @@ type transferMetrics struct {
 	readings  map[string]metricsReading // By node name.
 	increases []latencyIncrease
 	nextIndex int
+	// finalizedCount is the transfers that the chain has finalized from the first poll up to countedPosition, which is nil before that poll.
+	finalizedCount, previousFinalizedCount uint64
+	countedPosition                        *types.Position
+}
+
+func (m *transferMetrics) countFinalizedTransfers(o *observation) {
+	m.previousFinalizedCount = m.finalizedCount
+	if o.finalized == nil {
+		return
+	}
+	position := o.finalized.Finalized.Header.Position
+	if m.countedPosition != nil {
+		transferCount, _ := o.tree.countTransfersAfter(o.finalized.Finalized, *m.countedPosition)
+		m.finalizedCount, position = m.finalizedCount+transferCount, types.MaxPosition(position, *m.countedPosition)
+	}
+	m.countedPosition = &position
 }
 
 // readNodes reads the next nodes in rotation. The increase of one that fails to answer counts at its next reading.
 func (m *transferMetrics) readNodes(ctx context.Context, o *observation) {
+	m.countFinalizedTransfers(o)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
@@ -131,12 +154,15 @@ func (m *transferMetrics) addReading(nodeName string, reading metricsReading, no
 	}
 	if hasPrevious && increase.getCount() > 0 {
 		m.increases = slices.DeleteFunc(m.increases, func(earlier latencyIncrease) bool { return now.Sub(earlier.time) >= latencyWindow })
-		m.increases = append(m.increases, latencyIncrease{now, increase})
+		m.increases = append(m.increases, latencyIncrease{now, increase, m.previousFinalizedCount})
 	}
 }
 
 func (m *transferMetrics) summarizeNodes(nodes []nodeState) transferSummary {
-	summary := transferSummary{latencies: histogram{}}
+	summary := transferSummary{latencies: histogram{}, finalizedCount: m.finalizedCount}
+	if len(m.increases) > 0 {
+		summary.finalizedCount -= m.increases[0].previousFinalizedCount
+	}
 	for _, increase := range m.increases {
 		summary.lastFinalityTime = increase.time
 		for bound, count := range increase.latencies {

@@ -1,7 +1,9 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -101,7 +103,7 @@ func TestSearchAcceptsWhatThePagePrints(t *testing.T) {
 	root := network.GetFinalizedChain()[1].Block.Root()
 	s := searcher{ctx: t.Context(), config: network.Config, clients: []*sdk.Client{network.Nodes[0].NewClient()}, timelineRoots: []types.Root{{}, root}}
 	for query, expected := range map[string]string{
-		abbreviateRoot(root): "Block at slot 1", "Block " + root.String(): "Block at slot 1", "0xffffffffff": "No result",
+		abbreviateRoot(root): "Block at slot 1, segment 1", "Block " + root.String(): "Block at slot 1, segment 1", "0xffffffffff": "No result",
 		"UETR " + sdk.NewUETR().String(): "Payment", "uetr: " + strings.ToUpper(sdk.NewUETR().String()): "Payment",
 	} {
 		expectEqual(t, "the title for "+query, s.findCards(query)[0].Title, expected)
@@ -115,4 +117,52 @@ func TestEqualClientsLookAlike(t *testing.T) {
 	}
 	expectEqual(t, "a member just above one third", (&stakeRow{stake: 6667, totalStake: 20000}).IsConcentrated(), true)
 	expectEqual(t, "a client with 34%", (&stakeRow{stake: 34, totalStake: 100, isClient: true}).IsConcentrated(), true)
+}
+
+// Bug 1360. A node times only the transfers that its present process has acknowledged.
+func TestLatencyCountsTheTransfersThatNoNodeTimed(t *testing.T) {
+	f := newFixture(1)
+	f.nodes[0].err = errors.New("the test supplies the readings")
+	var metrics transferMetrics
+	for index, step := range []struct {
+		timedCount uint64
+		expected   string
+	}{
+		{0, "no transfer observed yet"}, {0, "no transfer observed yet · 60 not timed"},
+		{58, "p99 ≤ 1 s · 58 transfers"}, {61, "p99 ≤ 1 s · 61 transfers · 59 not timed"},
+	} {
+		f.setPosition(0, f.headers[100], f.headers[uint64(96+index)])
+		f.selectTips(0)
+		metrics.readNodes(t.Context(), f.observation)
+		metrics.addReading("node 0", metricsReading{latencies: histogram{1: step.timedCount, math.Inf(1): step.timedCount}}, f.time)
+		f.transfers = metrics.summarizeNodes(f.nodes)
+		expectEqual(t, "detail", buildLatencyFigure(f.observation).Detail, step.expected)
+	}
+}
+
+// Bug 1363.
+func TestBacklogOutlastsASlotWithRoom(t *testing.T) {
+	f := newFixture(3)
+	for slot := uint64(96); slot < 99; slot++ {
+		f.tree[f.headers[slot].Root].transferCount = 320
+	}
+	for pendingCount, expected := range map[uint64]string{319: "Finalizing", 320: "Blocks are full"} {
+		f.transfers.pendingCount = pendingCount
+		expectEqual(t, "verdict", f.buildView().Verdict.Title, expected)
+	}
+}
+
+// Bug 1363.
+func TestPendingFigureCountsUnfinalizedBlocks(t *testing.T) {
+	f := newFixture(1)
+	f.transfers.nodeCount = 1
+	f.setPosition(0, f.headers[100], f.headers[96])
+	expectEqual(t, "detail", f.buildView().Figures[2].Detail, "at 1 node · 240 more in unfinalized blocks")
+	delete(f.tree, f.headers[98].Root)
+	expectEqual(t, "detail with a missing block", f.buildView().Figures[2].Detail, "at 1 node · at least 120 more in unfinalized blocks")
+}
+
+func TestUnknownClientHasNoMargin(t *testing.T) {
+	row := stakeRow{Name: unknownClient, stake: 1, totalStake: 1, isClient: true}
+	expectEqual(t, "margin", fmt.Sprint(row.FormatMargin(), " ", row.IsConcentrated()), missingValue+" false")
 }

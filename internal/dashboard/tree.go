@@ -132,6 +132,17 @@ func (b branch) containsBlock(known *block) bool {
 	return b.roots[known.root]
 }
 
+// countTransfersAfter returns the transfers of tip and its ancestors after position. isComplete is false if the tree lacks one of those blocks.
+func (t blockTree) countTransfersAfter(tip sdk.Header, position types.Position) (transferCount uint64, isComplete bool) {
+	for known := t[tip.Root]; known != nil; known = t[known.ParentRoot] {
+		if !known.Position.IsAfter(position) {
+			return transferCount, true
+		}
+		transferCount += uint64(known.transferCount)
+	}
+	return transferCount, false
+}
+
 // copyForkBlocks returns the blocks that are known to be outside the best chain.
 func (o *observation) copyForkBlocks() map[types.Root]block {
 	canonical, _ := o.getBranches()

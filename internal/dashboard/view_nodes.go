@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"puddlewick.example/puddlewick/internal/health"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -41,15 +42,18 @@ type nodesView struct {
 
 // clientRow is the nodes of one client, with the latest block that one of them has finalized.
 type clientRow struct {
-	Name          string
-	Nodes         []nodeRow
-	FinalizedSlot uint64
-	StateRoot     string
-	// MatchCount nodes have their finalized block on the network's finalized chain, and MismatchCount contradict the network.
+	Name              string
+	Nodes             []nodeRow
+	finalizedPosition types.Position
+	StateRoot         string
+	// MatchCount ready nodes have their finalized block on the network's finalized chain, and MismatchCount contradict the network.
 	MatchCount, MismatchCount int
 }
 
-// GetUncomparedCount returns the nodes that are unreachable or too far behind.
+// FormatFinalized names the block that has StateRoot.
+func (r *clientRow) FormatFinalized() string { return formatPosition(r.finalizedPosition) }
+
+// GetUncomparedCount returns the nodes that are unreachable, not ready or too far behind.
 func (r *clientRow) GetUncomparedCount() int { return len(r.Nodes) - r.MatchCount - r.MismatchCount }
 
 type nodeRow struct {
@@ -65,17 +69,15 @@ func buildNodesView(o *observation) (v nodesView) {
 			clients[node.ClientName] = &clientRow{Name: node.ClientName}
 		}
 		client, row := clients[node.ClientName], describeNode(o, &node)
-		if node.hasFinalized() {
-			if client.StateRoot == "" || node.FinalizedSlot > client.FinalizedSlot {
-				client.FinalizedSlot, client.StateRoot = node.FinalizedSlot, abbreviateRoot(node.Finalized.Header.StateRoot)
-			}
+		if header := node.Finalized.Header; node.hasFinalized() && (client.StateRoot == "" || header.Position.IsAfter(client.finalizedPosition)) {
+			client.finalizedPosition, client.StateRoot = header.Position, abbreviateRoot(header.StateRoot)
 		}
 		switch result := agreements[node.Name]; {
 		case result == agreementConflict && node.hasFinalized():
 			row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized %s at slot %d", abbreviateRoot(node.Finalized.Root), node.FinalizedSlot)
 		case result == agreementConflict:
 			row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized a block of slot %d that the other chain lacks", node.FinalizedSlot)
-		case result == agreementMatch && row.Condition != conditionDiverged:
+		case result == agreementMatch && node.State == sdk.NodeReady:
 			client.MatchCount++
 		}
 		if row.Condition == conditionConflict || row.Condition == conditionDiverged {

@@ -41,6 +41,9 @@ func (r *stakeRow) GetMargin() float64 {
 
 // FormatMargin rounds GetMargin to a tenth, and gives zero no sign.
 func (r *stakeRow) FormatMargin() string {
+	if r.isUnknownClient() {
+		return missingValue
+	}
 	if math.Abs(r.GetMargin()) < marginResolution/2 {
 		return "0.0"
 	}
@@ -49,8 +52,11 @@ func (r *stakeRow) FormatMargin() string {
 
 // IsConcentrated is IsBlocking, except that three clients whose stakes differ only by a remainder are not.
 func (r *stakeRow) IsConcentrated() bool {
-	return r.IsBlocking() && (!r.isClient || r.GetMargin() <= -marginResolution/2)
+	return r.IsBlocking() && !r.isUnknownClient() && (!r.isClient || r.GetMargin() <= -marginResolution/2)
 }
+
+// isUnknownClient reports whether the row's groups may run any number of clients.
+func (r *stakeRow) isUnknownClient() bool { return r.isClient && r.Name == unknownClient }
 
 // IsBlocking reports whether the rest of the set is not a quorum (SET-2).
 func (r *stakeRow) IsBlocking() bool { return 3*r.stake > r.totalStake }

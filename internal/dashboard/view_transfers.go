@@ -11,6 +11,8 @@ const (
 	backlogSlots = 3
 	// reservedShareDivisor gives the part of the block limit that one sender cannot use (SEGMENT-SHARE-1).
 	reservedShareDivisor = 32
+	// untimedShareDivisor gives the share of untimed transfers that can be due to the delay between a poll's requests.
+	untimedShareDivisor = 10
 )
 
 // blockUse counts the recent complete slots.
@@ -41,7 +43,8 @@ func measureBlockUse(o *observation, canonical branch) (use blockUse) {
 			consecutiveCount = 0
 		}
 	}
-	use.isBacklogged = consecutiveCount >= backlogSlots
+	// A slot with room does not end a backlog while another whole block is pending.
+	use.isBacklogged = consecutiveCount >= backlogSlots || use.fullCount >= backlogSlots && o.transfers.pendingCount >= o.core.GetBlockLimit(o.network.Config)
 	return use
 }
 
@@ -59,6 +62,10 @@ func buildLatencyFigure(o *observation) figure {
 			result.Detail += fmt.Sprintf(" %s ago", age.Round(time.Second))
 		}
 	}
+	finalizedCount := o.transfers.finalizedCount
+	if untimedCount := finalizedCount - min(finalizedCount, o.transfers.latencies.getCount()); untimedCount > finalizedCount/untimedShareDivisor {
+		result.Detail += " · " + formatCount(untimedCount) + " not timed"
+	}
 	return result
 }
 
@@ -75,6 +82,16 @@ func buildPendingFigure(o *observation) figure {
 	result := figure{ID: "pending", Label: "Pending transfers", Value: missingValue}
 	if o.transfers.nodeCount > 0 {
 		result.Value, result.Detail = formatCount(o.transfers.pendingCount), "at "+formatQuantity(o.transfers.nodeCount, "node")
+	}
+	if o.head == nil || o.finalized == nil {
+		return result
+	}
+	if transferCount, isComplete := o.tree.countTransfersAfter(o.head.Head, o.finalized.Finalized.Header.Position); transferCount > 0 {
+		quantity := formatCount(transferCount)
+		if !isComplete {
+			quantity = "at least " + quantity
+		}
+		result.Detail += " · " + quantity + " more in unfinalized blocks"
 	}
 	return result
 }

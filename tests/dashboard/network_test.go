@@ -52,7 +52,7 @@ func TestDevnetWithOutbox(t *testing.T) {
 	b.waitForText("#participation", "100.0% of stake")
 	b.waitForText("#timeline", fmt.Sprintf(`Slot %d: finalized, \w+, 1 transfer,`, status.BlockSlot))
 	for _, client := range s.Clients {
-		b.waitForText("#agreement", fmt.Sprintf(`%s\w+%d agreeing`, client, 6/len(s.Clients)))
+		b.waitForText("#agreement", fmt.Sprintf(`%s\d+(, segment \d+( of view \d)?)?0x\w+%d agreeing`, client, 6/len(s.Clients)))
 	}
 	s.Run("devnet add --dir net --count 1")
 	b.waitForText("#ready", "7 of 7")

@@ -110,7 +110,7 @@ func (p pageTest) checkRefreshKeepsInteraction() {
 	p.saveScreenshot("phone")
 	p.page.MustEval(`() => getSelection().removeAllRanges()`)
 	p.waitForText("#agreement:not(.paused) .number + td", "^0x")
-	p.expectValue(`document.querySelector("#agreement td.number").textContent`, fmt.Sprint(p.network.getHeadSlot()))
+	p.expectValue(`document.querySelector("#agreement td.number").textContent`, fmt.Sprint(p.network.getHeadSlot(), ", segment 1"))
 
 	p.page.MustSetViewport(viewportWidth, viewportHeight, 1, false)
 	p.findTimelineLink(39).MustFocus()
