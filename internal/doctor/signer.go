@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/consensus"
@@ -124,7 +125,25 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 	case !isIdentified:
 		return failover, newFinding("signer", Warning, "Upgrade the signer.", "a signer answers, but names neither its group nor its usable clients")
 	}
-	return failover, newFinding("signer", Passed, "", "it runs and reports no problem")
+	return failover, e.checkSignerVersion(reported.HighestVersion)
+}
+
+// checkSignerVersion completes the check of a signer that votes. highestVersion is 0 if it reports none.
+func (e fileExaminer) checkSignerVersion(highestVersion uint64) Finding {
+	const advice = "Install the newer signer, and restart it."
+	var protocol health.Protocol
+	if e.core != nil {
+		protocol = health.GetProtocol(e.network.Config, e.core, e.network.Config.SlotAt(e.now.UnixMilli()))
+	}
+	implementedVersion := cmp.Or(highestVersion, protocol.Version) // It votes in the present version.
+	expectedVersion := max(protocol.GetRequiredVersion(), types.LatestVersion)
+	switch {
+	case highestVersion != 0 && highestVersion < protocol.GetRequiredVersion():
+		return newFinding("signer", Failure, advice, "it implements only version %d, and stops voting in version %d", highestVersion, protocol.GetRequiredVersion())
+	case implementedVersion < expectedVersion:
+		return newFinding("signer", Warning, advice, "it is older than this program, and may lack version %d, in which it would stop voting", expectedVersion)
+	}
+	return newFinding("signer", Passed, "", "it runs and reports no problem")
 }
 
 func fetchSignerHealth(ctx context.Context, url string) (reported signerconfig.Health, err error) {

@@ -28,7 +28,8 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 		t.Fatal(err)
 	}
 	formatHealth := func(root types.Root, groupID, usableCount int) string {
-		return fmt.Sprintf(`{"status":"ok","genesis_root":%q,"group_id":"%d","usable_clients":%d,"required_clients":2}`, root, groupID, usableCount)
+		return fmt.Sprintf(`{"status":"ok","genesis_root":%q,"group_id":"%d","usable_clients":%d,"required_clients":2,"highest_version":3}`,
+			root, groupID, usableCount)
 	}
 	root := directory.Network.GenesisRoot
 	for body, expected := range map[string]string{
@@ -47,6 +48,30 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 		expected = strings.TrimSpace("signer credential:warning " + expected) // No state shows whether it is revoked.
 		if problems := strings.Join(listProblems(t, findings...), " "); problems != expected {
 			t.Errorf("health=%s: problems=%q, expected %q", body, problems, expected)
+		}
+	}
+}
+
+// Bug 1268. A reported version of 0 stands for a signer that omits the field.
+func TestSignerCheckComparesProtocolVersions(t *testing.T) {
+	directory := createDevnet(t)
+	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(1), nodeconfig.SignerFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		reportedVersion, upgradeVersion, upgradeSlot uint64
+		expected                                     Severity
+	}{{3, 3, 320, Passed}, {2, 3, 320, Failure}, {3, 4, 320, Failure}, {0, 3, 320, Warning}, {0, 2, 0, Warning}, {0, 3, 0, Passed}} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"status":"ok","genesis_root":%q,"group_id":"1","highest_version":%d}`, directory.Network.GenesisRoot, test.reportedVersion)
+		}))
+		signer.MetricsPort = server.Listener.Addr().(*net.TCPAddr).Port
+		core := &types.StateCore{Shape: types.ExtendedShape, UpgradeVersion: test.upgradeVersion, UpgradeSlot: test.upgradeSlot}
+		_, process := fileExaminer{network: directory.Network, core: core, now: time.Unix(0, 0)}.examineSignerProcess(t.Context(), signer)
+		server.Close()
+		if process.Severity != test.expected {
+			t.Errorf("%+v: finding=%+v", test, process)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (m *monitor) writeHealth(writer http.ResponseWriter, _ *http.Request, statu
 	writer.Header().Set("Content-Type", "application/json")
 	body := signerconfig.Health{
 		Status: "ok", Reason: status.Problem, GenesisRoot: m.genesisRoot, GroupID: m.config.GroupID,
-		UsableClients: status.UsableClientCount, RequiredClients: m.config.RequiredClients,
+		UsableClients: status.UsableClientCount, RequiredClients: m.config.RequiredClients, HighestVersion: types.LatestVersion,
 	}
 	if status.Problem != "" {
 		body.Status = "not_voting"

@@ -12,4 +12,6 @@ type Health struct {
 	GroupID         *uint64    `json:"group_id,string"`
 	UsableClients   int        `json:"usable_clients"`
 	RequiredClients int        `json:"required_clients"`
+	// HighestVersion is the highest protocol version that it implements. Signers up to release 0.4.0 omit it.
+	HighestVersion uint64 `json:"highest_version,omitempty"`
 }
