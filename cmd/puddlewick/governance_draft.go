@@ -269,12 +269,37 @@ func (f *draftFlags) selectNonce(command *cobra.Command, input draftInput, file 
 	case input.predecessor != nil && !governance.HasSameAuthority(input.predecessor.Operation, file.Operation):
 		return 0, fmt.Errorf("%s has another authority, expected an operation whose nonce precedes this one's", f.afterPath)
 	case input.predecessor != nil:
-		return input.predecessor.Operation.GetNextNonce(version), nil
+		return getSuccessorNonce(&input.unprovedHead.Core, input.predecessor.Operation, file.Operation)
 	case !command.Flags().Changed("nonce"):
 		return file.Operation.Nonce, nil
 	case f.nonce > file.Operation.Nonce && version >= types.Version3:
 		return 0, fmt.Errorf("nonce=%d is above next_nonce=%d, but from version 3 each nonce depends on the operation before it; draft ahead with --after FILE",
 			f.nonce, file.Operation.Nonce)
+	case f.nonce > file.Operation.Nonce:
+		return f.nonce, checkNonceVersion(&input.unprovedHead.Core, file.Operation.ExpirySlot)
 	}
 	return f.nonce, nil
+}
+
+// getSuccessorNonce returns the nonce that follows predecessor. draft has its authority's next nonce by head.
+func getSuccessorNonce(head *types.StateCore, predecessor, draft types.Operation) (uint64, error) {
+	nonce := predecessor.GetNextNonce(head.GetVersion(head.Position.GetSlot() + 1))
+	switch {
+	case predecessor.Nonce >= draft.Nonce:
+		return nonce, checkNonceVersion(head, min(predecessor.ExpirySlot, draft.ExpirySlot))
+	case nonce > draft.Nonce:
+		return 0, fmt.Errorf("nonce=%d of --after is already used, by another operation or before version 3, so no successor can apply; "+
+			"check its effect, and draft without --after", predecessor.Nonce)
+	}
+	return nonce, nil
+}
+
+// checkNonceVersion refuses a draft ahead whose predecessor can apply, until lastSlot, either before or in version 3:
+// the two versions give the draft different nonces.
+func checkNonceVersion(head *types.StateCore, lastSlot uint64) error {
+	if head.GetVersion(head.Position.GetSlot()+1) >= types.Version3 || head.GetVersion(lastSlot) < types.Version3 {
+		return nil
+	}
+	return fmt.Errorf("version 3 begins in slot=%d, and this draft could never apply if its predecessor applied from then on; "+
+		"draft it once the predecessor has applied or version 3 has begun, or with a --valid-for that ends before that slot", head.UpgradeSlot)
 }
