@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -25,9 +26,6 @@ var oracleNumberPatterns = [2]*regexp.Regexp{
 	regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(?:\.\d{3})+)(?:,(\d+))?$`),
 }
 
-// unpayableNumberPattern matches a zero, and a number that has too many decimals or is an ambiguous index with the cell before it.
-var unpayableNumberPattern = regexp.MustCompile(`\d,\d{3,}([,;]|$)|[,;]"?0"?([,;]|$)`)
-
 // listOracleValues returns the values of text in units of 10^-decimals, and how many decimal separators give it distinct meanings.
 func listOracleValues(text string, decimals int) (values []uint64, meaningCount int) {
 	for _, pattern := range oracleNumberPatterns {
@@ -48,25 +46,55 @@ func listOracleValues(text string, decimals int) (values []uint64, meaningCount 
 	return values, meaningCount
 }
 
-func listOracleTerms(valueByColumn map[string]string) (terms []oracleTerms) {
+// oracleReading is an assignment of a row's cells in which every required value has the syntax of its column.
+type oracleReading struct {
+	// terms has noOracleAccount for an index that cannot be paid, and the amount 0 for one that has too many decimals.
+	terms          oracleTerms
+	isPayable      bool
+	omitsInnerCell bool // It omits a description that is not among the last cells.
+}
+
+const noOracleAccount = math.MaxUint64
+
+// hasOracleSyntax also accepts a zero amount, one with too many decimals, and an index such as 1,200 or 05.
+func hasOracleSyntax(column, text string) bool {
+	switch values, _ := listOracleValues(text, 0); column {
+	case "uetr":
+		return text == firstUETR
+	case "amount":
+		_, meaningCount := listOracleValues(text, 2)
+		return meaningCount > 0
+	default:
+		return len(values) > 0
+	}
+}
+
+var oracleRequiredColumns = []string{"uetr", "sender", "recipient", "amount"}
+
+func listOracleMeanings(valueByColumn map[string]string) (readings []oracleReading) {
+	if slices.ContainsFunc(oracleRequiredColumns, func(name string) bool { return !hasOracleSyntax(name, valueByColumn[name]) }) {
+		return nil
+	}
 	var accounts []uint64
 	for _, text := range []string{valueByColumn["sender"], valueByColumn["recipient"]} {
 		values, meaningCount := listOracleValues(text, 0)
-		if len(values) == 0 || meaningCount > 1 || text[0] == ',' || len(text) > 1 && text[0] == '0' && text[1] >= '0' {
-			return nil
+		if meaningCount > 1 || text[0] == ',' || len(text) > 1 && text[0] == '0' && text[1] >= '0' {
+			values[0] = noOracleAccount
 		}
 		accounts = append(accounts, values[0])
 	}
 	amounts, _ := listOracleValues(valueByColumn["amount"], 2)
-	for _, amount := range amounts {
-		if amount > 0 && valueByColumn["uetr"] == firstUETR {
-			terms = append(terms, oracleTerms{accounts[0], accounts[1], amount})
-		}
+	if amounts == nil {
+		amounts = []uint64{0}
 	}
-	return terms
+	for _, amount := range amounts {
+		readings = append(readings,
+			oracleReading{terms: oracleTerms{accounts[0], accounts[1], amount}, isPayable: amount > 0 && !slices.Contains(accounts, noOracleAccount)})
+	}
+	return readings
 }
 
-func listOracleReadings(header []string, cells []oracleCell, delimiter string) (readings []oracleTerms) {
+func listOracleReadings(header []string, cells []oracleCell, delimiter string) (readings []oracleReading) {
 nextMask:
 	for joinMask := range 1 << (len(cells) - 1) {
 		values := []string{cells[0].text}
@@ -91,12 +119,34 @@ nextMask:
 					valueByColumn[name], remaining = remaining[0], remaining[1:]
 				}
 			}
-			if strings.Join(remaining, "") == "" {
-				readings = append(readings, listOracleTerms(valueByColumn)...)
+			if strings.Join(remaining, "") != "" {
+				continue
+			}
+			for _, reading := range listOracleMeanings(valueByColumn) {
+				reading.omitsInnerCell = omissionMask != 0
+				readings = append(readings, reading)
 			}
 		}
 	}
 	return readings
+}
+
+// canOmitInnerCell is the rule for a short row: the cell of some description has the syntax of the next required column.
+func canOmitInnerCell(header []string, cells []oracleCell, delimiter string) bool {
+	for index, cell := range cells[:min(len(cells), len(header))] {
+		offset := slices.IndexFunc(header[index:], func(name string) bool { return slices.Contains(oracleRequiredColumns, name) })
+		if len(cells) >= len(header) || offset <= 0 {
+			continue
+		}
+		text, column := cell.text, header[index+offset]
+		if text == "" && column == "amount" && !cell.isQuoted && !cells[index+1].isQuoted { // As in ",50".
+			text = delimiter + cells[index+1].text
+		}
+		if !strings.Contains(cell.text, delimiter) && hasOracleSyntax(column, text) {
+			return true
+		}
+	}
+	return false
 }
 
 // generateFaultyRow returns a row as an exporter writes it that quotes some values and omits some last descriptions, and the payment that it means.
@@ -114,7 +164,7 @@ func generateFaultyRow(random *rand.Rand) (header []string, cells []oracleCell, 
 		"uetr": firstUETR, "sender": pickValue("1", "12", "250"), "recipient": pickValue("0", "2", "345"),
 		"amount": pickValue("12", "2", "12.50", "12,50", "12,05", "1,234.50", "1234.5", "7.00", "1,234,567"),
 	}
-	intended = listOracleTerms(valueByColumn)[0]
+	intended = listOracleMeanings(valueByColumn)[0].terms
 	columnCount := len(header)
 	for valueByColumn[header[columnCount-1]] == "" && random.IntN(2) == 0 {
 		columnCount--
@@ -166,21 +216,28 @@ func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
 		if !isValid {
 			continue
 		}
-		others := slices.DeleteFunc(listOracleReadings(header, cells, delimiter), func(terms oracleTerms) bool { return terms == written })
-		hasSameSum := slices.ContainsFunc(others, func(terms oracleTerms) bool { return terms.amount == written.amount })
+		isShort := len(cells) < len(header)
+		// The expected verdicts follow the documented rule. Whatever that says, no row with another payable reading may be paid.
+		expectedIsPaid := !canOmitInnerCell(header, cells, delimiter)
+		expectedIsPaidWithTotal, isUnsafe := expectedIsPaid, isPaid && written != intended
 		_, _, isPaidWithTotal := readOnlyRow(text, withExpectedTotal(options, FormatAmount(written.amount, 2)))
-		isWronglyPaid := isPaid && (len(others) > 0 || written != intended) || isPaidWithTotal && hasSameSum
-		// The oracle lists only payable readings, so only a row whose second readings are all payable must have its verdict.
-		hasOnlyPayableReadings := len(cells) == len(header) && !unpayableNumberPattern.MatchString(formatOracleRow(cells, delimiter))
-		isWronglyRefused := hasOnlyPayableReadings && (!isPaid && len(others) == 0 || !isPaidWithTotal && !hasSameSum)
-		if isWronglyPaid || isWronglyRefused {
-			t.Errorf("%q: written=%v isPaid=%t isPaidWithTotal=%t, with intended=%v and other readings=%v", text, written, isPaid, isPaidWithTotal, intended, others)
+		others := slices.DeleteFunc(listOracleReadings(header, cells, delimiter), func(reading oracleReading) bool { return reading.terms == written })
+		for _, other := range others {
+			hasSameSum := other.terms.amount == written.amount
+			isUnsafe = isUnsafe || other.isPayable && (isPaid || isPaidWithTotal && hasSameSum)
+			if !other.omitsInnerCell {
+				expectedIsPaid, expectedIsPaidWithTotal = false, expectedIsPaidWithTotal && !hasSameSum
+			}
 		}
-		countByVerdict[fmt.Sprint(isPaid, isPaidWithTotal)]++
+		if isUnsafe || isPaid != expectedIsPaid || isPaidWithTotal != expectedIsPaidWithTotal {
+			t.Errorf("%q: written=%v isPaid=%t isPaidWithTotal=%t, expected %t and %t, with intended=%v and other readings=%v",
+				text, written, isPaid, isPaidWithTotal, expectedIsPaid, expectedIsPaidWithTotal, intended, others)
+		}
+		countByVerdict[fmt.Sprintf("isShort=%t isPaid=%t isPaidWithTotal=%t", isShort, isPaid, isPaidWithTotal)]++
 	}
-	t.Logf("rows by verdict without and with a total: %v", countByVerdict)
-	if len(countByVerdict) != 3 {
-		t.Fatalf("verdicts=%v, expected paid, paid only with a total, and refused", countByVerdict)
+	t.Logf("rows by verdict: %v", countByVerdict)
+	if len(countByVerdict) != 6 {
+		t.Fatalf("verdicts=%v, expected paid, paid only with a total, and refused, each for complete and for short rows", countByVerdict)
 	}
 }
 
