@@ -8,4 +8,4 @@ Found by an independent test of payment files (model-labelled). Under `amount,no
 
 **Tests.** `TestFaultyRowIsRefusedOrReadAsMeant` and `TestRefuseSplitValueThatCouldNotBePaid` fail on fc491c25.
 
-**Cost.** A row that omits an empty last currency, date or status is refused.
+**Cost.** A row that omits an empty last currency, date or status was refused. Since [1502](bug-1502-ordinary-mapping.md), that needs a description before it.

@@ -8,4 +8,4 @@ Found by an independent test of payment files (model-labelled). `0,1,200,50.00` 
 
 **Test.** `TestFaultyRowIsRefusedOrReadAsMeant` covers both readers. It and `TestRefuseSplitValueThatCouldNotBePaid` fail on fc491c25.
 
-**Cost.** A mapping row such as `BIC,Bank,1,7` under `identifier,name,account,member_id` needs quotes.
+**Cost.** A mapping row such as `BIC,Bank,1,7` under `identifier,name,account,member_id` needed quotes. [1502](bug-1502-ordinary-mapping.md) changed both that and the error.

@@ -4,7 +4,7 @@ Found by an independent review of the bank's side (model-labelled). In a fully q
 
 **Cause.** A description could have any byte.
 
-**Fix.** The line reader, which every CSV file passes, records the first control character other than a tab or a line end. It restricts every payment of a payment file, and is an error in a mapping, a gateway list or a trace.
+**Fix.** The line reader, which every CSV file passes, records the first control character other than a tab or a line end. It restricts every payment of a payment file, and is an error in a mapping, a gateway list or a trace. Since [1502](bug-1502-ordinary-mapping.md), only a zero byte counts.
 
 **Test.** `TestZeroedRangeIsRefused` zeroes every range of three lengths in all four readers, and fails on fc491c25.
 

@@ -5,7 +5,7 @@
 **The rule** (`csv_row_rule.go`, for payment files and mappings):
 
 - A row is ambiguous if one value may extend over the next cells, and each later value then still has the *syntax* of its column.
-- A short row may omit only its last descriptions, and no earlier description may look like the next required value.
+- A short row may omit only its last cells. No description may look like the next required value, or have text before an empty condition.
 - A total lifts a refusal only if each other reading has another magnitude.
 
 ## Options
@@ -35,7 +35,7 @@ The same bytes can come from a spreadsheet and from a faulty exporter.
 
 ## Tests
 
-`TestFaultyRowIsRefusedOrReadAsMeant` has 60,000 payment rows and 3,000 mapping rows of an exporter that quotes nothing, and fails on fc491c25. `TestSpreadsheetRowsNeedNoTotal` has 2,000 files with minimal quotes, and passes on both versions. `TestVerdictEqualsEnumerationOfReadings` still forbids every wrong payment, but requires a payment only of rows with every cell and no unpayable second reading. Of 275 re-saved forms of four files, only the four with a control character in a description are newly refused.
+`TestFaultyRowIsRefusedOrReadAsMeant` has 60,000 payment rows and 3,000 mapping rows of an exporter that quotes nothing, and fails on fc491c25. `TestSpreadsheetRowsNeedNoTotal` has 2,000 files with minimal quotes, and passes on both versions. `TestVerdictEqualsEnumerationOfReadings` forbids every wrong payment, and requires the exact verdict for each row, with and without a total. Of 275 re-saved forms of four files, the first version newly refused the four with a control character in a description.
 
 ## Cost
 
@@ -49,3 +49,28 @@ CPU time of a program that only reads the file, in three alternate runs on two c
 | `amount` | 300,000 | 1.63 to 1.69 s | 1.51 to 1.57 s |
 | `name,amount,note` | 300,000 | 2.11 to 2.52 s | 1.39 to 1.80 s |
 | `name,amount,invoice`, every row ambiguous | 300,000 | 3.13 to 3.49 s | 2.53 to 3.03 s |
+
+## Corrections
+
+An independent test (model-labelled) then found [1500](bug-1500-split-title-total.md) to [1507](bug-1507-return-chain.md), five of them caused by this rule and [the message reader](one-message-reader.md). The property tests had generated no titles, no correct mappings and no short spreadsheet rows. Now they do.
+
+The first version also exempted 2,263 of the 3,489 valid rows of `TestVerdictEqualsEnumerationOfReadings` from its check for wrong refusals. Its oracle now enumerates the unpayable readings too, and none is exempt. For an omitted inner cell it has its own form of the rule above, which refuses some rows that have no complete second reading.
+
+| Mutant of the reader | Rows that fail |
+|---|---|
+| Refuses every short row | 733 |
+| Refuses no short row for an omitted inner cell | 181 |
+| Disregards amounts with too many decimals | 6 |
+| Takes the first second reading, even if a total excludes it | 2 |
+
+The corrections added 213 lines to the package's 4,608, more than half of them for titles. CPU time of the readers as a library, in three alternate runs on two cores of a shared machine:
+
+| Input | Before | After |
+|---|---|---|
+| Two rows below three titles, mean of 2,000 | 123 to 156 µs | 88 to 164 µs |
+| 300,000 rows | 1.48 to 1.71 s | 1.31 to 1.71 s |
+| A mapping of 300,000 rows | 0.83 to 1.07 s | 0.90 to 1.01 s |
+| An ISO-8859-1 pacs.008 with 20,000 transactions | 0.52 to 0.73 s | 0.67 to 0.68 s |
+| A return, mean of 5,000 | 55 to 77 µs | 60 to 74 µs |
+
+The slowest of 22 hostile titles of 60 KB took 146 ms of elapsed time.

@@ -15,22 +15,28 @@ var (
 // checkCutValue refuses a row without a line end, if more text could change an account or a condition.
 func (r *rowRule) checkCutValue() error {
 	lastIndex := len(r.rows.record) - 1
-	if !r.rows.lines.isUnterminated || lastIndex >= len(r.roles) || r.rows.isQuoted(lastIndex) {
+	if !r.rows.lines.isUnterminated || lastIndex >= len(r.roles) {
 		return nil
 	}
-	role, cell := r.roles[lastIndex], r.rows.record[lastIndex]
-	isAccount := role == roleAccount || role == roleKey && !isUETR(cell)
-	if isAccount && canAccountBeCut(cell) || role.isCondition() && (cell == "" || len(listDateReadings(cell+"0")) > 0) {
+	cell := r.rows.record[lastIndex]
+	isConditionCut := r.roles[lastIndex].isCondition() && !r.rows.isQuoted(lastIndex) && (cell == "" || len(listDateReadings(cell+"0")) > 0)
+	if r.canAccountBeCut() || isConditionCut || slices.ContainsFunc(r.roles[lastIndex+1:], columnRole.isCondition) {
 		return errUnterminatedRow
 	}
 	return nil
 }
 
-// canAccountBeCut takes an account index or an identifier. An IBAN has a fixed length, and a BIC with its branch the maximum.
-func canAccountBeCut(text string) bool {
-	identifier := strings.ToUpper(strings.ReplaceAll(text, " ", ""))
+// canAccountBeCut reports whether the current row ends with an unquoted account index or identifier that more text could continue.
+// An IBAN has a fixed length, and a BIC with its branch the maximum.
+func (r *rowRule) canAccountBeCut() bool {
+	lastIndex := len(r.rows.record) - 1
+	if lastIndex >= len(r.roles) || r.rows.isQuoted(lastIndex) {
+		return false
+	}
+	role, cell := r.roles[lastIndex], r.rows.record[lastIndex]
+	identifier := strings.ToUpper(removeSpaces(cell))
 	isFullBIC := len(identifier) == 11 && bicPattern.MatchString(identifier)
-	return !isFullBIC && !getIBANPattern().MatchString(identifier)
+	return (role == roleAccount || role == roleKey && !isUETR(cell)) && !isFullBIC && !getIBANPattern().MatchString(identifier)
 }
 
 // canCutHideAmount reports whether the current row has no line end, and more text could continue its amount.

@@ -90,10 +90,12 @@ func TestFaultyRowIsRefusedOrReadAsMeant(t *testing.T) {
 	for range 3000 {
 		text, meanings := exportFaultyTable(random, []string{"identifier", "account"}, []string{"name", "note", "invoice", "status"})
 		if mapping, err := ReadMapping(strings.NewReader(text)); err == nil {
-			if account, _ := mapping.GetAccount("CCCCDEFF"); meanings == nil || int64(account) != meanings["account"] {
-				t.Fatalf("%q maps to account %d, expected a refusal or %v", text, account, meanings)
+			terms, _, isPaid := readOnlyRow(csvHeader+firstUETR+",0,CCCCDEFF,1.00\n", Options{Currency: euro, Mapping: mapping})
+			if isPaid && (meanings == nil || int64(terms.recipient) != meanings["account"]) {
+				t.Fatalf("%q maps to account %d, expected a refusal or %v", text, terms.recipient, meanings)
+			} else if isPaid {
+				mappedCount++
 			}
-			mappedCount++
 		}
 	}
 	if paidCount < 100 || mappedCount < 100 {
@@ -114,11 +116,11 @@ func TestRefuseSplitValueThatCouldNotBePaid(t *testing.T) {
 	})
 }
 
-// A spreadsheet writes every cell, quotes only where it must, and may omit the last line end.
+// A spreadsheet quotes only where it must, and may omit either empty last cells or the last line end.
 func TestSpreadsheetRowsNeedNoTotal(t *testing.T) {
 	random := rand.New(rand.NewPCG(1250, 1))
 	texts := []string{"", "Bob", "Smith, John", "Rent; May", "Invoice 4711", "INV-4711", "#4711", "2027/001", "2026-02-01",
-		"12 High Street", "3 chairs", `27" monitor`, "a\nb"}
+		"12 High Street", "3 chairs", `27" monitor`, "a\nb", "a\vb"}
 	valuesByColumn := map[string][]string{
 		"sender": {"1", "AAAADEFF"}, "recipient": {"0", "345"}, "amount": {"12.50", "1,234.50", "100.00"}, "currency": {"EUR", ""}, "status": {""},
 		"name": texts, "note": texts, "invoice": texts,
@@ -128,12 +130,17 @@ func TestSpreadsheetRowsNeedNoTotal(t *testing.T) {
 		for _, name := range []string{"name", "note", "invoice", "currency", "status"}[:random.IntN(6)] {
 			header = slices.Insert(header, random.IntN(len(header)+1), name)
 		}
-		records := [][]string{header}
+		records, omitsLastCells := [][]string{header}, random.IntN(2) == 0
 		for rowIndex := range 3 {
 			valuesByColumn["uetr"] = []string{generateUETR(rowIndex)}
 			var record []string
 			for _, name := range header {
 				record = append(record, valuesByColumn[name][random.IntN(len(valuesByColumn[name]))])
+			}
+			if omitsLastCells && !canHideCondition(header, record) {
+				for record[len(record)-1] == "" {
+					record = record[:len(record)-1]
+				}
 			}
 			records = append(records, record)
 		}
@@ -141,13 +148,39 @@ func TestSpreadsheetRowsNeedNoTotal(t *testing.T) {
 		writer := csv.NewWriter(&output)
 		writer.Comma = rune(csvDelimiters[random.IntN(len(csvDelimiters))])
 		requireNoError(t, writer.WriteAll(records))
-		if last := header[len(header)-1]; last != "currency" && last != "status" {
+		if last := header[len(header)-1]; !omitsLastCells && last != "currency" && last != "status" {
 			output.Truncate(output.Len() - random.IntN(2))
 		}
 		if err := findRefusal(output.String(), newOptions(t)); err != nil {
 			t.Fatalf("%q: %v", output.String(), err)
 		}
 	}
+}
+
+// canHideCondition reports whether an empty condition follows a description that is not empty, without a required column between them.
+func canHideCondition(header, record []string) bool {
+	hasDescription := false
+	for index, name := range header {
+		switch name {
+		case "name", "note", "invoice":
+			hasDescription = hasDescription || record[index] != ""
+		case "currency", "status":
+			if hasDescription && record[index] == "" {
+				return true
+			}
+		default:
+			hasDescription = false
+		}
+	}
+	return false
+}
+
+func TestRowMayOmitAnEmptyLastCondition(t *testing.T) {
+	const header = "uetr;name;sender;recipient;amount;status\nU1;Bob;0;1;1234,50"
+	checkRefusals(t, newOptions(t), map[string]string{
+		header + "\n": "", header: "may be cut", "uetr,sender,recipient,amount,note,currency\nU1,0,1,1234.50": "may be cut",
+		"uetr,sender,recipient,amount,No.\nU1,0,1,12,1\nU2,0,1,12,2\n": "",
+	})
 }
 
 func TestZeroedRangeIsRefused(t *testing.T) {

@@ -17,6 +17,9 @@ import (
 // maxStepCount bounds the cells that are examined in one row, in addition to four for each cell.
 const maxStepCount = 20_000
 
+// noRowIndex is the rowIndex of a row that has no number.
+const noRowIndex = -2
+
 var (
 	errTooManyNumbers = errors.New("ambiguous: the row has too many unquoted numbers to check; write every cell, in quotes")
 	// amountAffixPattern matches a sign, parentheses or a currency symbol, also in another encoding than UTF-8, and captures a currency code.
@@ -61,6 +64,7 @@ type rowRule struct {
 	options           Options
 	roles             []columnRole // Of each column of the header.
 	lastRequiredIndex int
+	rowIndex          int // Of the current row among those with a payment or an identifier. The caller sets it.
 }
 
 // newRowRule takes the roles of rows.columnNames, without the last one, format_version.
@@ -83,21 +87,22 @@ func newRowRule(rows *table, extraColumns []extraColumn, options Options, namedR
 	return r
 }
 
-// checkShortRow refuses a row with fewer cells than the header, unless only its last descriptions can be the missing ones.
+// checkShortRow refuses a row with fewer cells than the header, unless only its last cells can be the missing ones.
 // Otherwise it may omit an earlier description, or two stray quotes may have joined cells.
 func (r *rowRule) checkShortRow() error {
 	rows := r.rows
 	if len(rows.record) >= len(rows.header) {
 		return nil
 	}
-	firstDescriptionIndex := slices.Index(r.roles, roleDescription)
 	nextRole := roleDescription // Of the next required column.
+	hasEmptyCondition := false  // Before that column.
 	for index, role := range slices.Backward(r.roles) {
 		cell := rows.getCell(index)
-		isMisplaced := role.isCondition() && cell == "" && (index >= len(rows.record) || firstDescriptionIndex >= 0 && firstDescriptionIndex < index)
+		hasEmptyCondition = !role.isRequired() && (hasEmptyCondition || role.isCondition() && cell == "")
+		isMisplaced := role == roleDescription && hasEmptyCondition && cell != "" // Any text may be that condition.
 		if role.isRequired() {
 			nextRole = role
-		} else if role == roleDescription && nextRole.isRequired() {
+		} else if role == roleDescription && nextRole.isRequired() && !isMisplaced {
 			parts := strings.Split(cell, string(rows.reader.Comma))
 			if len(parts) > 1 {
 				parts = parts[1 : len(parts)-1] // Those between two stray quotes.
@@ -123,7 +128,7 @@ func (r *rowRule) checkSplitValues(amount uint64) (err error) {
 		canSplit = r.canJoinCell(r.roles[index], index+1)
 	}
 	for lastIndex := r.lastRequiredIndex + 1; canSplit && lastIndex < r.rows.usedWidth; lastIndex++ {
-		if lastIndex < len(r.roles) && r.roles[lastIndex] == roleCurrencyOrDate && record[lastIndex] != "" {
+		if role := r.roles[lastIndex]; role == roleCurrencyOrDate && record[lastIndex] != "" || role == roleRowNumber && isRowNumber(record[lastIndex], r.rowIndex) {
 			break // It is valid in its own column, so no earlier value extends over it.
 		}
 		// The last required value ends at lastIndex, and each earlier one shift cells after its column, back to the split one.

@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,7 +22,7 @@ var (
 	getTotalLabelPattern = compileLazyPattern(`^(grand|batch|file|payments?|control|ctrl)?(totals?|sum|summe|amount)(amount|sum|value)?$|^gesamt(betrag|summe)$`)
 	getCountLabelPattern = compileLazyPattern(
 		`^(total)?((number|no|nb)of)?(payment|transaction|transfer|tx|row|record|item)(s|s?count)$|^(total)?count$|^anzahl$`)
-	getStatusLabelPattern = compileLazyPattern(`^(batch|file|run|payment|approval)?status$|^(batch|file|run|payment|approval)state$|^((on)?hold|approved|cancell?ed)$`)
+	getStatusLabelPattern = compileLazyPattern(`^(batch|file|run|payment|approval)?(status|state)$|^((on)?hold|approved|cancell?ed)$`)
 )
 
 // These exceed the comma count of any amount, and the length of any known label.
@@ -53,7 +52,7 @@ func classifyLabel(label string) labelKind {
 		return labelTotal
 	case getCountLabelPattern().MatchString(name):
 		return labelCount
-	case getStatusLabelPattern().MatchString(name), name == "state":
+	case getStatusLabelPattern().MatchString(name):
 		return labelStatus
 	default:
 		return map[columnKind]labelKind{columnDescriptive: labelDescription, columnCurrency: labelCurrency, columnDate: labelDate}[classifyColumn(name)]
@@ -126,7 +125,7 @@ func listTitleFields(rows *table) (fields []titleField) {
 				continue
 			}
 			below := lines[lineIndex+1].fields
-			start, exists := slices.BinarySearchFunc(below, field.cellIndex, func(other titleField, cellIndex int) int { return cmp.Compare(other.cellIndex, cellIndex) })
+			start, exists := slices.BinarySearchFunc(below, field.cellIndex, func(other titleField, cellIndex int) int { return other.cellIndex - cellIndex })
 			source, following := field, line.fields[index+1:]
 			if !exists || len(following) > 0 && (following[0].kind == labelNone || following[0].kind == field.kind) { // Otherwise it is a row of labels.
 				source = field.takeValue(source, following)

@@ -24,6 +24,7 @@ type paymentRowChecker struct {
 
 // checkRow returns the restriction of the current row, which is valid, that no total can lift.
 func (c *paymentRowChecker) checkRow(paymentIndex int, amount uint64, amountText string) error {
+	c.rowIndex = paymentIndex
 	err := c.checkSplitValues(amount)
 	if reading, _ := errors.AsType[secondReading](err); reading.difference != 0 {
 		c.uncertainAmounts, err = append(c.uncertainAmounts, uncertainAmount{paymentIndex, err, reading.difference}), nil
@@ -44,6 +45,7 @@ func (c *paymentRowChecker) checkRow(paymentIndex int, amount uint64, amountText
 // applyTotalRow takes the current row, whose total equals the sum of the payments above it.
 // A total that has a second reading confirms nothing: 12,50 can be misread as 12 in both rows.
 func (c *paymentRowChecker) applyTotalRow(total uint64) {
+	c.rowIndex = noRowIndex
 	if c.checkSplitValues(total) == nil && !c.canCutHideAmount(c.separators) {
 		c.confirmAmounts()
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -21,6 +23,8 @@ type Mapping struct {
 	accountByIdentifier map[string]uint64
 	// lineByCurrency has the first line of each value in a currency column.
 	lineByCurrency map[string]int
+	// restrictionByIdentifier has the ambiguous rows. They are no errors, because a payment that was made with one still has a result to report.
+	restrictionByIdentifier map[string]LineError
 }
 
 // ReadMapping validates a whole CSV file with the columns identifier and account.
@@ -31,7 +35,7 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 	if err != nil {
 		return nil, err
 	}
-	mapping := &Mapping{accountByIdentifier: map[string]uint64{}, lineByCurrency: map[string]int{}}
+	mapping := &Mapping{accountByIdentifier: map[string]uint64{}, lineByCurrency: map[string]int{}, restrictionByIdentifier: map[string]LineError{}}
 	var validationErrors ValidationErrors
 	for index, title := range rows.titleLines {
 		if isMappingRow(title) {
@@ -40,14 +44,30 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 	}
 	extraColumns := listMappingColumns(rows)
 	rule := newRowRule(rows, extraColumns, Options{}, roleKey, roleAccount)
+	// A split value needs an exporter that omits last cells. Until a short row shows one, a number in a column of numbers is what it seems.
+	textIndices, numberedRows, hasShortRow := listTextColumns(rows.header, rule.lastRequiredIndex+1), map[string]LineError{}, false
 	rows.readAllRows(&validationErrors, func(line int, cells []string) {
-		errorCount := len(validationErrors)
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
 		validationErrors.addError(line, mapping.addExtraCells(rows, extraColumns, line))
-		if len(validationErrors) == errorCount {
-			validationErrors.addError(line, cmp.Or(rule.checkShortRow(), rule.checkCutValue(), rule.checkSplitValues(0)))
+		if len(validationErrors) > 0 {
+			return
 		}
+		if rows.lines.isUnterminated && rule.canAccountBeCut() { // A cut identifier would also select another row.
+			validationErrors.addError(line, errUnterminatedRow)
+		} else if err := cmp.Or(rule.checkShortRow(), rule.checkCutValue()); err != nil {
+			mapping.restrictionByIdentifier[normalizeIdentifier(cells[0])] = LineError{line, err}
+		} else if err := rule.checkSplitValues(0); err != nil {
+			restrictions := numberedRows
+			if slices.ContainsFunc(textIndices, func(index int) bool { return canBeMovedValue(rows, index) }) {
+				restrictions = mapping.restrictionByIdentifier
+			}
+			restrictions[normalizeIdentifier(cells[0])] = LineError{line, err}
+		}
+		rule.rowIndex, hasShortRow = rule.rowIndex+1, hasShortRow || len(rows.record) < len(rows.header)
 	})
+	if hasShortRow {
+		maps.Copy(mapping.restrictionByIdentifier, numberedRows)
+	}
 	if len(validationErrors) > 0 {
 		return nil, validationErrors
 	}
@@ -65,6 +85,17 @@ func (m *Mapping) GetAccount(identifier string) (account uint64, exists bool) {
 	}
 	account, exists = m.accountByIdentifier[normalizeIdentifier(identifier)]
 	return account, exists
+}
+
+// checkIdentifier returns the Payment.Restriction of an identifier whose row is ambiguous.
+func (m *Mapping) checkIdentifier(identifier string) error {
+	if m == nil || len(m.restrictionByIdentifier) == 0 {
+		return nil
+	}
+	if row, exists := m.restrictionByIdentifier[normalizeIdentifier(identifier)]; exists {
+		return fmt.Errorf("identifier=%.80q on line %d of the --mapping file: %w", identifier, row.Line, row.Cause)
+	}
+	return nil
 }
 
 func (m *Mapping) addRow(identifierText, accountText string) error {

@@ -12,6 +12,8 @@ var (
 	// getOwnerColumnPattern matches the names that are descriptive only in a mapping, without their separators.
 	getOwnerColumnPattern = compileLazyPattern(
 		`^((bank|member|institution|participant|branch|owner)(name|id|code|number|no)?|label|alias|lei|(identifier)?(type|kind))$`)
+	// getNumberColumnPattern matches the names of the descriptions that are usually numbers, without their separators.
+	getNumberColumnPattern = compileLazyPattern(`^(|row|line|index)$|(id|number|no|nr|code|member|branch|department|project|costcent(er|re))$`)
 	// getTitleWordPattern matches a word such as "Accounts", which has the syntax of a BIC.
 	getTitleWordPattern = compileLazyPattern(`^[A-Z][a-z]+( [A-Za-z]+)*$`)
 )
@@ -33,6 +35,21 @@ func listMappingColumns(rows *table) []extraColumn {
 	return slices.DeleteFunc(listExtraColumns(rows, nil), func(column extraColumn) bool {
 		return getOwnerColumnPattern().MatchString(nameSeparatorPattern.ReplaceAllString(column.name, ""))
 	})
+}
+
+// listTextColumns returns the indices, from firstIndex on, of the columns that are not expected to have numbers.
+func listTextColumns(header []string, firstIndex int) (indices []int) {
+	for index := firstIndex; index < len(header); index++ {
+		if !getNumberColumnPattern().MatchString(nameSeparatorPattern.ReplaceAllString(header[index], "")) {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+// canBeMovedValue reports whether a cell of the current row may be an account, a part of one, or an identifier.
+func canBeMovedValue(rows *table, index int) bool {
+	return hasNumberSyntax(rows.getCell(index)) || rows.isKey(rows.getCell(index))
 }
 
 // addExtraCells records the current row's currency, and refuses any other condition.

@@ -73,7 +73,7 @@ func (r *pacsReader) readReturnIdentity(query *xmlQuery, transaction *xmlElement
 		"RtrChain/DbtrAgt", "RtrChain/Dbtr/Agt", "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt")
 	original.Sender, recipientError = r.resolveReturnAgent(referenceQuery, transaction, recipientRole,
 		"RtrChain/IntrmyAgt1", "RtrChain/CdtrAgt", "RtrChain/Cdtr/Agt", "OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt")
-	return []error{uetrError, groupError, r.refuseContent(cmp.Or(amountError, senderError, recipientError, referenceQuery.err))}
+	return []error{uetrError, groupError, r.refuseContent(cmp.Or(amountError, senderError, recipientError, referenceQuery.err, referenceQuery.mappingRestriction))}
 }
 
 // resolveReturnAgent returns the account of the role's agent or, without one, of the first of paths that has an identifier. It is nil if none has.

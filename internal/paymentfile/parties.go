@@ -67,6 +67,7 @@ func resolveParty(query *xmlQuery, role partyRole, transaction, header *xmlEleme
 				role.name, resolved, resolvedAccount, identifier, account, resolution)
 		}
 		resolved, resolvedAccount = identifier, account
+		query.mappingRestriction = cmp.Or(query.mappingRestriction, options.Mapping.checkIdentifier(identifier.value))
 	}
 	if resolved.element == "" {
 		return 0, fmt.Errorf("%s %s is not in the --mapping file", role.name, identifiers)

@@ -54,7 +54,8 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
 		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record, len(builder.file.Payments))
 		if cmp.Or(uetrError, senderError, recipientError, amountError) == nil {
-			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), amount, amountText), restriction)
+			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), amount, amountText), restriction,
+				options.Mapping.checkIdentifier(senderText), options.Mapping.checkIdentifier(recipientText))
 		}
 		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
 			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)

@@ -185,7 +185,7 @@ func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	payment := Payment{Line: transaction.line, details: &Details{DeadlineMs: timing.deadlineMs, Digest: computeDigest(transaction, timing.date)}}
 	identityErrors := r.kind.readIdentity(r, query, transaction, timing.date, &payment)
 	payment.Restriction = cmp.Or(
-		timing.restriction, options.checkRouting(query, transaction), options.checkStructure(query, transaction, r.header),
+		timing.restriction, query.mappingRestriction, options.checkRouting(query, transaction), options.checkStructure(query, transaction, r.header),
 		checkGroupAgent(query, senderRole, transaction, r.header, options), checkGroupAgent(query, recipientRole, transaction, r.header, options),
 	)
 	var amountError error

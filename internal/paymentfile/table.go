@@ -217,7 +217,7 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 	}
 }
 
-// readAllRows is readRows for a file without restrictions, in which a control character is an error.
+// readAllRows is readRows for a file without restrictions, in which a zero byte is an error.
 func (t *table) readAllRows(validationErrors *ValidationErrors, handleRow func(line int, cells []string)) {
 	t.readRows(validationErrors, handleRow)
 	validationErrors.addError(t.lines.controlError.Line, t.lines.controlError.Cause)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -49,7 +48,7 @@ type lineReader struct {
 	lineOffsets []int
 	// isUnterminated is set if the last line that was read has no line end.
 	isUnterminated bool
-	// controlError is for the first control character, which a lost write leaves in place of whole rows.
+	// controlError is for the first zero byte, which a lost write leaves in place of whole rows.
 	controlError LineError
 	unread       bytes.Buffer
 }
@@ -94,8 +93,8 @@ func (r *lineReader) readLine() ([]byte, error) {
 	case !hasLine:
 		return nil, io.EOF
 	}
-	if index := slices.IndexFunc(line, isControlByte); index >= 0 && r.controlError.Cause == nil {
-		r.controlError = LineError{r.lineCount, fmt.Errorf("control character %U, expected text: the file may be damaged; export it again", line[index])}
+	if r.controlError.Cause == nil && bytes.IndexByte(line, 0) >= 0 {
+		r.controlError = LineError{r.lineCount, errors.New("control character U+0000, expected text: the file may be damaged; export it again")}
 	}
 	if bytes.Contains(line, []byte(`" `)) {
 		line = spaceAfterQuotePattern.ReplaceAll(line, []byte(`"$1`))
@@ -106,8 +105,6 @@ func (r *lineReader) readLine() ([]byte, error) {
 	}
 	return line, nil
 }
-
-func isControlByte(value byte) bool { return value < ' ' && value != '\t' || value == 0x7f }
 
 // Read returns at most one line, so that a buffering reader does not read past its record.
 func (r *lineReader) Read(buffer []byte) (int, error) {

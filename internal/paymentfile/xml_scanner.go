@@ -186,7 +186,11 @@ func (s *xmlScanner) readSubtree(start xml.StartElement) (*xmlElement, error) {
 }
 
 // xmlQuery looks up elements that may occur at most once, and records the first violation in err.
-type xmlQuery struct{ err error }
+type xmlQuery struct {
+	err error
+	// mappingRestriction is the Payment.Restriction of the first identifier that resolveParty found in an ambiguous row.
+	mappingRestriction error
+}
 
 // getElement returns nil if element is nil or the path is absent.
 func (q *xmlQuery) getElement(element *xmlElement, path ...string) *xmlElement {
