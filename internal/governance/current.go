@@ -2,7 +2,6 @@ package governance
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -17,15 +16,14 @@ import (
 // required block, and so keeps out a node that is behind, but not one that lies.
 func CallAtFinality[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (T, sdk.Freshness, error) {
 	return sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (T, types.Position, error) {
-		answer, err := queryNode(ctx, pool, client, func(context.Context, *sdk.Client) (T, error) { return call(client) })
+		answer, err := queryNode(ctx, pool, client, func(context.Context, *sdk.Client, types.BlockHeader) (T, error) { return call(client) })
 		return answer.value, answer.finalized.Position, err
 	})
 }
 
-// nodeQuery is a request to one node.
-type nodeQuery[T any] func(context.Context, *sdk.Client) (T, error)
+// nodeQuery is a request to a node that has proved the block finalized.
+type nodeQuery[T any] func(ctx context.Context, client *sdk.Client, finalized types.BlockHeader) (T, error)
 
-// nodeAnswer is the unproved value of a node that has proved the block finalized.
 type nodeAnswer[T any] struct {
 	client    *sdk.Client
 	finalized types.BlockHeader
@@ -35,7 +33,7 @@ type nodeAnswer[T any] struct {
 func queryNode[T any](ctx context.Context, pool *sdk.Pool, client *sdk.Client, query nodeQuery[T]) (answer nodeAnswer[T], err error) {
 	answer.client = client
 	if answer.finalized, err = pool.GetVerifier().GetFinalizedHeader(ctx, client); err == nil {
-		answer.value, err = query(ctx, client)
+		answer.value, err = query(ctx, client, answer.finalized)
 	}
 	return answer, err
 }
@@ -61,42 +59,44 @@ func queryNodes[T any](ctx context.Context, pool *sdk.Pool, query nodeQuery[T]) 
 	return answers, nil
 }
 
-// callMostFinalized returns the result of the node with the highest proof for which call succeeds. It passes that proof's header.
-func callMostFinalized[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client, types.BlockHeader) (T, error)) (result T, err error) {
-	answers, err := queryNodes(ctx, pool, func(context.Context, *sdk.Client) (struct{}, error) { return struct{}{}, nil })
-	if err != nil {
-		return result, err
-	}
-	for _, answer := range answers {
-		if result, err = call(answer.client, answer.finalized); err == nil || errors.Is(err, sdk.ErrRateLimited) {
-			return result, err
-		}
-	}
-	return sdk.Call(ctx, pool, func(client *sdk.Client) (T, error) { return call(client, answers[len(answers)-1].finalized) })
-}
-
-// pollNodes returns the value whose key most nodes give, and whether those are more than half. It leaves out the nodes
-// whose proof is before minPosition, or more than a slot behind another's. Of equally common values it takes the most finalized node's.
+// pollNodes returns the values whose key most nodes give, and whether those are more than half. Of equally common keys it takes
+// the most finalized node's. Some node must prove minPosition, and only the nodes whose chain has the highest proved block count.
 func pollNodes[T any, K comparable](
 	ctx context.Context, pool *sdk.Pool, minPosition types.Position, query nodeQuery[T], getKey func(T) K,
-) (value T, isMajority bool, err error) {
+) (values []T, isMajority bool, err error) {
 	answers, err := queryNodes(ctx, pool, query)
 	if err != nil {
-		return value, false, err
+		return nil, false, err
 	}
-	highest := answers[0].finalized.Position
-	if highest.IsBefore(minPosition) {
-		return value, false, fmt.Errorf("%w: the nodes that answer prove position=%d, expected at least %d", sdk.ErrInconclusive, highest, minPosition)
+	highest := answers[0].finalized
+	if highest.Position.IsBefore(minPosition) {
+		return nil, false, fmt.Errorf("%w: the nodes that answer prove position=%d, expected at least %d", sdk.ErrInconclusive, highest.Position, minPosition)
 	}
-	answers = slices.DeleteFunc(answers, func(answer nodeAnswer[T]) bool {
-		return answer.finalized.Position.IsBefore(minPosition) || answer.finalized.Position.GetSlot()+1 < highest.GetSlot()
-	})
-	counts := map[K]int{}
+	// A lower proof does not show that a node is cut off: it may just have answered first.
+	if answers[len(answers)-1].finalized != highest {
+		headers := sdk.CallEach(ctx, pool, func(ctx context.Context, client *sdk.Client) (sdk.Header, error) {
+			return client.GetHeader(ctx, sdk.AtPosition(highest.Position))
+		})
+		answers = slices.DeleteFunc(answers, func(answer nodeAnswer[T]) bool {
+			return answer.finalized != highest && !slices.ContainsFunc(headers, func(header sdk.NodeAnswer[sdk.Header]) bool {
+				return header.Client == answer.client && header.Value.Header == highest
+			})
+		})
+	}
+	valuesByKey := map[K][]T{}
 	for _, answer := range answers {
-		counts[getKey(answer.value)]++
+		key := getKey(answer.value)
+		valuesByKey[key] = append(valuesByKey[key], answer.value)
 	}
-	value = slices.MaxFunc(answers, func(first, second nodeAnswer[T]) int {
-		return counts[getKey(first.value)] - counts[getKey(second.value)]
-	}).value
-	return value, 2*counts[getKey(value)] > len(answers), nil
+	for _, answer := range answers {
+		if equal := valuesByKey[getKey(answer.value)]; len(equal) > len(values) {
+			values = equal
+		}
+	}
+	return values, 2*len(values) > len(answers), nil
+}
+
+// getMedian returns the lower median of values, which one false value of three cannot move beyond the others.
+func getMedian[T any](values []T, compare func(first, second T) int) T {
+	return slices.SortedFunc(slices.Values(values), compare)[(len(values)-1)/2]
 }

@@ -45,8 +45,7 @@ func (f *File) GetAccount() *uint64 {
 func (f *File) ReadHead(ctx context.Context, pool *sdk.Pool, manifest *types.StateManifest) (head Head, err error) {
 	head.StateManifest = manifest
 	if index := f.GetAccount(); index != nil && *index < manifest.AccountCount {
-		account, err := pool.GetHeadAccount(ctx, *index)
-		head.Account = &types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member}
+		head.Account, err = pollAccount(ctx, pool, *index)
 		return head, err
 	}
 	for chunkIndex := 0; f.Operation.Kind == types.KindChangeSet && chunkIndex < len(manifest.ValidatorChunkRoots); chunkIndex++ {

@@ -1,9 +1,11 @@
 package governance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -91,4 +94,115 @@ func TestOneFaultyNodeDecidesNoOutcome(t *testing.T) {
 			}
 		}
 	}
+}
+
+// newFaultyPool returns a pool of chain's nodes. serveFaulty answers the requests to the node at faultyIndex, unless it returns nil.
+func (c testChain) newFaultyPool(faultyIndex int, serveFaulty func(*http.Request) *http.Response, onSubmission func() *http.Response) *sdk.Pool {
+	return c.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		if strings.HasPrefix(request.URL.String(), c.Nodes[faultyIndex].URL()) {
+			if response := serveFaulty(request); response != nil {
+				return response, nil
+			}
+		} else if request.Method == http.MethodPost {
+			return onSubmission(), nil
+		}
+		return c.RoundTrip(request)
+	}))
+}
+
+func newResponse(request *http.Request, statusCode int, body []byte) *http.Response {
+	return &http.Response{Request: request, StatusCode: statusCode, Body: io.NopCloser(bytes.NewReader(body))}
+}
+
+// forgeHead returns the answer to a request for the head's manifest after edit, and nil for any other request.
+func (c testChain) forgeHead(t *testing.T, request *http.Request, edit func(*types.StateCore)) *http.Response {
+	if !strings.HasSuffix(request.URL.Path, "/states/head/manifest") {
+		return nil
+	}
+	head, err := c.Nodes[0].NewClient().GetManifest(request.Context(), sdk.Head)
+	requireNoError(t, err)
+	edit(&head.Core)
+	return newResponse(request, http.StatusOK, ssz.MarshalUnchecked(head))
+}
+
+func TestOneFaultyNodeNeitherStopsNorChangesADraft(t *testing.T) {
+	const nodeCount = 3
+	forgeNonce := func(core *types.StateCore) { core.Members[2].Nonce += 7 }
+	for name, serve := range map[string]func(*testing.T, testChain, *http.Request) *http.Response{
+		"false_position": func(t *testing.T, c testChain, request *http.Request) *http.Response {
+			return c.forgeHead(t, request, func(core *types.StateCore) { core.Position = types.NewSegmentPosition(1_000_000, 0, 1) })
+		},
+		"false_account": func(t *testing.T, c testChain, request *http.Request) *http.Response {
+			if !strings.HasSuffix(request.URL.Path, "/accounts/2") {
+				return nil
+			}
+			request = request.Clone(request.Context())
+			request.URL.Path = strings.TrimSuffix(request.URL.Path, "2") + "3"
+			response, err := c.RoundTrip(request)
+			requireNoError(t, err)
+			return response
+		},
+		"delayed_proof": func(t *testing.T, c testChain, request *http.Request) *http.Response {
+			if strings.HasSuffix(request.URL.Path, "/finality_proofs/latest") {
+				time.Sleep(time.Millisecond)
+				for range 3 {
+					c.Advance()
+				}
+			}
+			return c.forgeHead(t, request, forgeNonce)
+		},
+		"rate_limit": func(_ *testing.T, _ testChain, request *http.Request) *http.Response {
+			if !strings.HasSuffix(request.URL.Path, "/manifest") {
+				return nil
+			}
+			return newResponse(request, http.StatusTooManyRequests, []byte(`{"code":429,"error":"rate_limited"}`))
+		},
+		"silence": func(_ *testing.T, _ testChain, request *http.Request) *http.Response {
+			if !strings.HasSuffix(request.URL.Path, "/manifest") {
+				return nil
+			}
+			<-request.Context().Done()
+			return newResponse(request, http.StatusInternalServerError, nil)
+		},
+	} {
+		for _, faultyIndex := range []int{0, nodeCount - 1} {
+			t.Run(fmt.Sprintf("%s/node=%d", name, faultyIndex), func(t *testing.T) {
+				chain := newTestChain()
+				chain.Network = sdktest.NewNetwork(1, nodeCount)
+				chain.Advance()
+				file := chain.draftFile(t, types.RotateAccountKey{Account: 2, PublicKey: chain.state.Accounts[0].PublicKey}, 1000)
+				synctest.Test(t, func(t *testing.T) {
+					pool := chain.newFaultyPool(faultyIndex, func(request *http.Request) *http.Response { return serve(t, chain, request) }, nil)
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+					defer cancel()
+					finalized, err := FetchFinalizedManifest(ctx, pool)
+					requireNoError(t, err)
+					manifest, err := FetchUnprovedHead(ctx, pool, finalized.Core.Position)
+					requireNoError(t, err)
+					head, err := file.ReadHead(ctx, pool, manifest)
+					requireNoError(t, err)
+					requireNoError(t, file.CheckDraft(chain.Chain, head, finalized))
+				})
+			})
+		}
+	}
+}
+
+func TestFalseNonceOfOneOfTwoNodesSuppressesNoSubmission(t *testing.T) {
+	chain := newTestChain()
+	chain.Network = sdktest.NewNetwork(1, 2)
+	file := chain.newIssueFile(t)
+	synctest.Test(t, func(t *testing.T) {
+		pool := chain.newFaultyPool(0, func(request *http.Request) *http.Response {
+			return chain.forgeHead(t, request, func(core *types.StateCore) { core.GovernanceNonce += 7 })
+		}, func() *http.Response {
+			chain.ApplyOperation(0, issuePayload)
+			chain.Advance()
+			return newAcknowledgement(file)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
+		requireNoError(t, err)
+	})
 }

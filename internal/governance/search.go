@@ -56,7 +56,7 @@ func (s *chainSearch) findOutcome(ctx context.Context, tip sdk.ID) (searchOutcom
 }
 
 func (s *chainSearch) examineFinalizedChain(ctx context.Context) (searchOutcome, error) {
-	return callMostFinalized(ctx, s.pool, func(client *sdk.Client, finalized types.BlockHeader) (searchOutcome, error) {
+	answers, err := queryNodes(ctx, s.pool, func(ctx context.Context, client *sdk.Client, finalized types.BlockHeader) (searchOutcome, error) {
 		outcome, err := s.examineChain(ctx, client, finalized)
 		// Only a slot's first block has operations, so that slot need not be closed.
 		if err == nil && !outcome.isDecided && finalized.Position.GetSlot() >= s.operation.ExpirySlot {
@@ -65,11 +65,12 @@ func (s *chainSearch) examineFinalizedChain(ctx context.Context) (searchOutcome,
 		}
 		return outcome, err
 	})
+	return answers[0].value, err
 }
 
-// examineHeads returns the outcome on the heads of most nodes that prove minPosition, or an undecided one.
+// examineHeads returns the outcome on the heads of most nodes that have reached minPosition, or an undecided one.
 func (s *chainSearch) examineHeads(ctx context.Context, minPosition types.Position) (searchOutcome, error) {
-	outcome, isMajority, err := pollNodes(ctx, s.pool, minPosition, func(ctx context.Context, client *sdk.Client) (searchOutcome, error) {
+	outcomes, isMajority, err := pollNodes(ctx, s.pool, minPosition, func(ctx context.Context, client *sdk.Client, _ types.BlockHeader) (searchOutcome, error) {
 		head, err := client.GetHeader(ctx, sdk.Head)
 		if err != nil {
 			return searchOutcome{}, err
@@ -79,7 +80,7 @@ func (s *chainSearch) examineHeads(ctx context.Context, minPosition types.Positi
 	if !isMajority {
 		return searchOutcome{}, err
 	}
-	return outcome, nil
+	return outcomes[0], nil
 }
 
 func (s *chainSearch) examineCurrentHeads(ctx context.Context) (searchOutcome, error) {

@@ -26,12 +26,12 @@ type operationSender struct {
 	headNonce uint64
 }
 
-// submitUnlessIncluded does nothing if the head has already used the operation's nonce. It returns
+// submitUnlessIncluded does nothing if most nodes' heads have already used the operation's nonce. It returns
 // an error if a node finds the operation invalid, or if none can have accepted it.
 func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 	operation := s.file.Operation
-	head, err := FetchUnprovedHead(ctx, s.pool, s.finalizedPosition)
-	if err != nil || transition.IsNonceUsed(&head.Core, operation) {
+	head, isMajority, err := pollHeads(ctx, s.pool, s.finalizedPosition)
+	if err != nil || isMajority && transition.IsNonceUsed(&head.Core, operation) {
 		return err
 	}
 	signed, err := s.file.SelectApprovals(&head.Core)

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,14 @@ import (
 
 // FetchFinalizedManifest returns the latest state that a node proves, without its validators and accounts. It waits for no current proof.
 func FetchFinalizedManifest(ctx context.Context, pool *sdk.Pool) (*types.StateManifest, error) {
-	return callMostFinalized(ctx, pool, func(client *sdk.Client, finalized types.BlockHeader) (*types.StateManifest, error) {
+	answers, err := queryNodes(ctx, pool, func(ctx context.Context, client *sdk.Client, finalized types.BlockHeader) (*types.StateManifest, error) {
 		manifest, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
 		if err != nil {
 			return nil, err
 		}
 		return manifest, checkPosition(client, &manifest.Core, finalized.Position)
 	})
+	return answers[0].value, err
 }
 
 // FetchCurrentManifest is sdk.CallCurrent for the finalized state without its validators and accounts.
@@ -34,14 +36,35 @@ func FetchCurrentManifest(ctx context.Context, pool *sdk.Pool) (*types.StateMani
 
 // FetchUnprovedHead returns a head state that is not before minPosition, with the registry that most nodes report.
 func FetchUnprovedHead(ctx context.Context, pool *sdk.Pool, minPosition types.Position) (*types.StateManifest, error) {
-	head, _, err := pollNodes(ctx, pool, types.Position{}, func(ctx context.Context, client *sdk.Client) (*types.StateManifest, error) {
+	head, _, err := pollHeads(ctx, pool, minPosition)
+	return head, err
+}
+
+func pollHeads(ctx context.Context, pool *sdk.Pool, minPosition types.Position) (head *types.StateManifest, isMajority bool, err error) {
+	fetchHead := func(ctx context.Context, client *sdk.Client, _ types.BlockHeader) (*types.StateManifest, error) {
 		head, err := client.GetManifest(ctx, sdk.Head)
 		if err != nil {
 			return nil, err
 		}
 		return head, checkPosition(client, &head.Core, minPosition)
-	}, encodeRegistry)
-	return head, err
+	}
+	heads, isMajority, err := pollNodes(ctx, pool, types.Position{}, fetchHead, encodeRegistry)
+	if err != nil {
+		return nil, false, err
+	}
+	return getMedian(heads, func(first, second *types.StateManifest) int { return first.Core.Position.Compare(second.Core.Position) }), isMajority, nil
+}
+
+// pollAccount returns an account of the head state, with the owner that most nodes report.
+func pollAccount(ctx context.Context, pool *sdk.Pool, index uint64) (*types.Account, error) {
+	accounts, _, err := pollNodes(ctx, pool, types.Position{}, func(ctx context.Context, client *sdk.Client, _ types.BlockHeader) (types.Account, error) {
+		account, err := client.GetHeadAccount(ctx, index)
+		return types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member}, err
+	}, func(account types.Account) sdk.Owner { return sdk.Owner{Member: account.Member, PublicKey: account.PublicKey} })
+	if err != nil {
+		return nil, err
+	}
+	return new(getMedian(accounts, func(first, second types.Account) int { return cmp.Compare(first.Balance, second.Balance) })), nil
 }
 
 // encodeRegistry returns the fields of manifest that change only by an operation, so that heads a few blocks apart have the same.

@@ -223,6 +223,7 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 		chain := newTestChain()
 		chain.Network = sdktest.NewNetwork(1, testCase.nodeCount)
 		file, statusCodes := chain.newIssueFile(t), testCase.statusCodes
+		var mutex sync.Mutex // The nodes get a submission concurrently.
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
@@ -230,6 +231,8 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 				if request.Method != http.MethodPost {
 					return chain.RoundTrip(request)
 				}
+				mutex.Lock()
+				defer mutex.Unlock()
 				statusCode := statusCodes[0]
 				if statusCode == 0 {
 					cancel()
