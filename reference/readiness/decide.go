@@ -12,6 +12,8 @@ const (
 	liveChainSlots = 8
 	// behindSlots is how long a ready node may be behind, so that a block in transit does not end its readiness.
 	behindSlots = 2
+	// fetchingSlots is how long fetches that deliver no certificate may delay readiness.
+	fetchingSlots = 2
 )
 
 // Decision is the result of Decide.
@@ -53,6 +55,8 @@ func (v View) listSyncingRows() []row {
 	clockSlot, total := v.getClockSlot(), v.getTotalStake()
 	justifiedSlot := getSlot(v.Head.JustifiedPosition)
 	isRecent := getSlot(v.Head.Position) >= clockSlot-recentSlots
+	// Slot 0 has no block, so nothing can have been final before slot 1.
+	isHorizonRecent := max(getSlot(v.FinalizedHorizon), 1) > clockSlot-recentSlots
 	needsVouching := v.ArePeersConfigured && !v.IsAssumedSynced
 	isWaitingInHeadSlot := v.WaitingHorizon.IsSegment() && v.WaitingHorizon.GetSlot() == v.Head.Position.GetSlot()
 	isCertificateRecent := getSlot(v.MissingCertificatePosition) >= clockSlot-types.MaxCertificateAge
@@ -67,14 +71,14 @@ func (v View) listSyncingRows() []row {
 		{v.isBehind(), false, "behind"},
 		{v.areHeadsUnusable(), false, "unusable_heads"},
 		{justifiedSlot >= clockSlot-liveChainSlots && v.holdsWithoutAnyClient(v.isHorizonLow), false, "low_horizon"},
-		{isRecent && justifiedSlot >= clockSlot-stallSlots, true, "certified_head"},
+		{isRecent && isHorizonRecent, true, "certified_head"},
 		{v.ArePeersConfigured && !v.IsSettled, false, "settling"},
 		{needsVouching && 3*v.getVouchingStake(nil) <= total, false, "too_few_vouch"},
 		{isRecent, true, "recent_head"},
 		{v.MissingCertificatePosition.IsAfter(v.Head.Position) && isCertificateRecent, false, "missing_certified_block"},
 		{needsVouching && v.holdsWithoutAnyClient(areVouchersDisputed), false, "disputed_vouchers"},
 		{!v.HasMarker, false, "never_synced"},
-		{v.IsFetching, false, "fetching"},
+		{v.IsFetching && v.FetchingMs < fetchingSlots*v.SlotDurationMs, false, "fetching"},
 		{v.holdsWithoutAnyClient(isDisputed), false, "disputed"},
 		{true, true, "old_head"},
 	}

@@ -64,4 +64,5 @@ type View struct {
 	IsFetching         bool     `json:"is_fetching"`
 	IsInterrupted      bool     `json:"is_interrupted"`
 	BehindMs           uint64   `json:"behind_ms,string"`
+	FetchingMs         uint64   `json:"fetching_ms,string"`
 }

@@ -24,12 +24,12 @@ func (r Random) NewReadinessView() readiness.View {
 		IsReady: r.IntN(4) == 0, Member: r.Uint64N(6), Peers: []readiness.Peer{},
 		IsBacked: !s.isNoisy(), ArePeersConfigured: !s.isNoisy(), IsPinEstablished: r.IntN(40) != 0, HasMarker: !s.isNoisy(),
 		IsAssumedSynced: s.isNoisy(), IsSettled: !s.isNoisy(), IsFetching: s.isNoisy(), IsInterrupted: r.IntN(40) == 0,
-		BehindMs: []uint64{0, 1999, 2000}[r.IntN(3)],
+		BehindMs: []uint64{0, 1999, 2000}[r.IntN(3)], FetchingMs: []uint64{0, 1999, 2000}[r.IntN(3)],
 	}
-	headSlot := clockSlot - []uint64{0, 2, 3, 4, 5, 7, 20, 40}[r.IntN(8)]
+	headSlot := clockSlot - []uint64{0, 1, 2, 3, 4, 5, 7, 20, 40}[r.IntN(9)]
 	justifiedSlot := headSlot - []uint64{1, 2, 3, 8, 9}[r.IntN(5)]
 	view.Head = readiness.Rank{JustifiedPosition: s.drawPosition(justifiedSlot), Height: 50, Position: s.drawPosition(headSlot)}
-	view.FinalizedHorizon = s.drawPosition(justifiedSlot - r.Uint64N(2))
+	view.FinalizedHorizon = s.drawPosition([]uint64{headSlot, justifiedSlot, justifiedSlot - 1}[r.IntN(3)])
 	if r.IntN(12) == 0 {
 		view.WaitingHorizon = s.drawPosition(headSlot + r.Uint64N(2))
 	}

@@ -72,6 +72,22 @@ func addReadinessCases(s *suite) {
 	}
 
 	add("live_chain", "certified_head", newLive(), keepPeers(1), removeBacking)
+	keepOwnMember := editPeers(func(peer *readiness.Peer) { peer.Member = 0 })
+	add("restarted_site_first_slot", "settling", newAgreeingView(98, 98), keepOwnMember, func(v *view) { v.IsSettled = false })
+	add("restarted_site", "too_few_vouch", newAgreeingView(98, 98), keepOwnMember)
+	add("first_finality_after_outage", "certified_head", newAgreeingView(79, 99), keepPeers(1), func(v *view) { v.FinalizedHorizon = v.Head.Position })
+	setGenesisHead := func(clockSlot int64) func(*view) {
+		return func(v *view) {
+			v.GenesisTime += uint64(readinessClockSlot - clockSlot)
+			v.Head, v.FinalizedHorizon, v.HasMarker = readiness.Rank{}, types.Position{}, false
+			editPeers(func(peer *readiness.Peer) {
+				peer.Latest.Head, peer.Latest.FinalizedHorizon, peer.IsEstablished = v.Head, v.FinalizedHorizon, false
+				peer.Pass = new(peer.Latest)
+			})(v)
+		}
+	}
+	add("genesis_in_slot_2", "certified_head", newLive(), setGenesisHead(2))
+	add("genesis_in_slot_3", "too_few_vouch", newLive(), setGenesisHead(3))
 	add("pause", "interrupted", newLive(), func(v *view) { v.IsInterrupted = true })
 	add("waiting_proof", "waiting_proof", newAgreeingView(98, 99), func(v *view) { v.WaitingHorizon = types.NewSegmentPosition(100, 0, 1) })
 	add("waiting_proof_in_head_slot", "certified_head", newLive(), func(v *view) { v.WaitingHorizon = types.NewSegmentPosition(100, 0, 5) })
@@ -101,7 +117,8 @@ func addReadinessCases(s *suite) {
 		}
 	})
 	add("outage_new_node", "never_synced", newOutage(), func(v *view) { v.HasMarker = false })
-	add("outage_open_fetch", "fetching", newOutage(), func(v *view) { v.IsFetching = true })
+	add("outage_open_fetch", "fetching", newOutage(), func(v *view) { v.IsFetching, v.FetchingMs = true, 1999 })
+	add("outage_endless_fetch", "old_head", newOutage(), func(v *view) { v.IsFetching, v.FetchingMs = true, 2000 })
 	add("outage_assumed_synced_better_head", "disputed", newOutage(), announceHead(newInitialRank(80, 51, 81)), func(v *view) { v.IsAssumedSynced = true })
 
 	add("ready/old_head", "ready", newOutage(), setReady, removeBacking)
