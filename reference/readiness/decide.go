@@ -72,7 +72,7 @@ func (v View) listSyncingRows() []row {
 		{v.areHeadsUnusable(), false, "unusable_heads"},
 		{justifiedSlot >= clockSlot-liveChainSlots && v.holdsWithoutAnyClient(v.isHorizonLow), false, "low_horizon"},
 		{isRecent && isHorizonRecent, true, "certified_head"},
-		{v.ArePeersConfigured && !v.IsSettled, false, "settling"},
+		{v.ArePeersConfigured && !v.IsSettled && (!v.IsAssumedSynced || !isRecent), false, "settling"},
 		{needsVouching && 3*v.getVouchingStake(nil) <= total, false, "too_few_vouch"},
 		{isRecent, true, "recent_head"},
 		{v.MissingCertificatePosition.IsAfter(v.Head.Position) && isCertificateRecent, false, "missing_certified_block"},

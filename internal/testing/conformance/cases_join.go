@@ -29,6 +29,9 @@ func getJoinCases() []testCase {
 	const retryRules = "SYNC-JUMP-2 SYNC-ROUND-3 NET-SCORE-1 "
 	return []testCase{
 		{"join/stalling_server", "SYNC-JUMP-2 SYNC-ROUND-3 REQ-LIMIT-3", checkStallingServer},
+		{"join/endless_record", "SYNC-FETCH-3", func(h *harness) { checkEndlessServer(h, testpeer.RequestRecord) }},
+		{"join/endless_anchor", "SYNC-FETCH-3", func(h *harness) { checkEndlessServer(h, testpeer.RequestAnchor) }},
+		{"join/endless_handoffs", "SYNC-FETCH-3", func(h *harness) { checkEndlessServer(h, testpeer.RequestHandoffs) }},
 		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkCheckpointSync},
 		{"join/backfill", "SYNC-BACKFILL-1 STATUS-1 SUBMIT-3 API-ID-1 API-FEED-1", checkBackfill},
 		{"join/backfilled_records", "SYNC-BACKFILL-2 REQ-RECORD-2", checkBackfilledRecords},

@@ -154,3 +154,14 @@ func checkStallingServer(h *harness) {
 	h.finishJoinElsewhere("time.?out|timed out|deadline|REQ-LIMIT-3")
 	h.expectNotPenalized("a timeout", h.peer)
 }
+
+// checkEndlessServer has the only boot node answer one kind of request at the minimum rate.
+func checkEndlessServer(h *harness, kind uint8) {
+	h.createHistory()
+	h.peer = h.startServer(h.newEndlessOptions(kind))
+	h.node = h.newNode(h.peer)
+	h.node.startProcess()
+	h.waitUntil("the node sends the request", func() bool { return countRequests(h.peer, kind) > 0 })
+	h.connectExistingPeer(h.startServer(h.newPeerOptions()))
+	h.expectJoined()
+}

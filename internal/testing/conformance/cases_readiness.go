@@ -17,6 +17,8 @@ import (
 func getReadinessCases() []testCase {
 	return []testCase{
 		{"sync/third_of_stake", "SYNC-READY-2", checkThirdOfStake},
+		{"sync/restarted_site", "SYNC-READY-2", checkRestartedSite},
+		{"sync/endless_response", "SYNC-READY-2 SYNC-FETCH-3", checkEndlessResponse},
 		{"sync/own_backing", "SYNC-BACKING-1 SYNC-READY-1", checkOwnBacking},
 		{"sync/peer_backing", "SYNC-BACKING-1 SYNC-READY-1", checkPeerBacking},
 		{"sync/delayed_statuses", "SYNC-ROUND-1 NET-STATUS-5", checkDelayedStatuses},
@@ -46,6 +48,43 @@ func (h *harness) connectVoucher() { h.connectMember(1) }
 func checkThirdOfStake(h *harness) {
 	h.restartWithOldHead()
 	h.expectStaysSyncing("a node for which a third of the stake vouches")
+	h.connectVoucher()
+	h.waitUntilSynced()
+}
+
+// checkRestartedSite gives a node recent certificates and older finality, all from its own member.
+func checkRestartedSite(h *harness) {
+	h.controlsVouchers = true
+	h.startReadyNode(0)
+	h.node.stopProcess()
+	h.isPlaying = true
+	h.node.startProcess()
+	h.expectStaysSyncing("a node that has only its own member's word for its finalized block")
+	h.isPlaying = false
+	h.waitUntil("a node with a recent finality proof needs no voucher", func() bool {
+		h.setChain(h.chain.ExtendCertified(h.waitForNewSlot(), types.BlockBody{}).FinalizeHead())
+		return requireValue(h.node.GetSyncStatus(h.ctx))(h).State == sdk.NodeReady
+	})
+}
+
+// newEndlessOptions returns the options of a member without stake whose answer to a request of kind takes minutes, and never times out.
+func (h *harness) newEndlessOptions(kind uint8) testpeer.Options {
+	options := h.newMemberOptions(unstakedMember)
+	options.PieceDelay = 2 * slotDuration
+	withhold := withholdBlocks(newSlotLimit(slotsPerEpoch))
+	options.Intercept = func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		if request.Kind != kind {
+			return withhold(ctx, request, response)
+		}
+		return []testpeer.Frame{{Kind: testpeer.ResponseData, Payload: make([]byte, 8<<20)}}
+	}
+	return options
+}
+
+func checkEndlessResponse(h *harness) {
+	h.restartWithOldHead()
+	slow := h.connectExistingPeer(h.startPeer(buildBlocks(h.chain, 1, (*testpeer.Chain).Extend), h.newEndlessOptions(testpeer.RequestBlocksAfter)))
+	h.waitUntil("the node requests the announced block", func() bool { return countRequests(slow, testpeer.RequestBlocksAfter) > 0 })
 	h.connectVoucher()
 	h.waitUntilSynced()
 }

@@ -30,6 +30,7 @@ func getSegmentCases() []testCase {
 		{"segments/open_slot", "API-ID-2 PROOF-CLOSED-1 API-FEED-1", checkOpenSlot},
 		{"segments/join", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkJoinWithSegments},
 		{"segments/request", "SEGMENT-BUILD-1 SEGMENT-STATUS-1", checkSegmentRequest},
+		{"segments/silent_preview", "SEGMENT-STATUS-1", checkSilentPreview},
 		{"segments/push", "SEGMENT-PUSH-1", checkPushedSegment},
 		{"segments/large_push", "SEGMENT-PUSH-1", checkLargePushedSegment},
 		{"segments/share", "SEGMENT-SHARE-1", checkFileShare},
@@ -185,6 +186,33 @@ func checkSegmentRequest(h *harness) {
 	block.Signature = h.SignHeader(initial.State, block.Header).Signature
 	_, err := transition.ApplyBlock(h.Chain, initial, block)
 	h.requireNoError(err, "the executable spec applies the built segment")
+}
+
+// checkSilentPreview has a preview that no block follows. It must leave the backups most of their slot.
+func checkSilentPreview(h *harness) {
+	const duration = 12 * time.Second
+	h.startReadyNodeOn(networkOptions{
+		clockSlot: 4, slotDuration: duration, maxTransfersPerBlock: streamingBlockLimit, segmentIntervalMs: uint64(duration.Milliseconds() / 16),
+	})
+	source, observer, signer := h.connectPeer(), h.connectPeer("route", "preview"), h.attachSigner(0)
+	slot, builderKey := h.getClockSlot()+1, h.Keys.NewEdKey()
+	if time.Until(time.UnixMilli(h.Config.SlotStartMs(slot))) < duration/3 {
+		h.waitForSlot(slot)
+		slot++
+	}
+	h.extendAt(slot - 1)
+	h.waitUntilSynced()
+	h.expectRelayed(source, observer, "route", h.buildRoute(slot, builderKey, h.openRefusingPort()))
+	h.expectRelayed(source, observer, "preview", new(h.SignPreview(builderKey, types.Preview{Slot: slot, PartRoots: []types.Root{{1}}})))
+	waitForFrame(h, "the previewed block counts as importing", signer, func(s *direct.SegmentStatus) bool {
+		return s.ImportingPosition == types.NewSegmentPosition(slot, 0, 1)
+	})
+	h.waitUntil("the previewed block no longer counts as importing", func() bool {
+		statuses := getMessages[*direct.SegmentStatus](signer)
+		return statuses[len(statuses)-1].ImportingPosition == types.Position{}
+	})
+	elapsed := time.Since(time.UnixMilli(h.Config.SlotStartMs(slot)))
+	h.expectTrue(duration/3 <= elapsed && elapsed < duration*5/6, "importing_position ended %s into the slot, expected at %s", elapsed, duration/3)
 }
 
 // requestNextSegment certifies parent, and returns the unsigned segment that the node builds on it.

@@ -42,7 +42,7 @@ type harness struct {
 	peer *testpeer.Peer
 	// nodeMember is the member of each new node.
 	nodeMember uint64
-	// controlsVouchers is true in a case about the stake that vouches, and disables ensureVoucher.
+	// controlsVouchers is true in a case about the stake that vouches, and disables ensureVoucher and vouchForPlayingChain.
 	controlsVouchers bool
 
 	mutex  sync.Mutex // guards result
@@ -172,6 +172,7 @@ func (h *harness) waitSlots(count int) {
 func (h *harness) waitOneInterval() {
 	if slot := h.getClockSlot(); h.isPlaying && slot > h.getHeadSlot() {
 		h.extendAt(slot)
+		h.vouchForPlayingChain()
 	}
 	h.requireNoError(sdk.Sleep(h.ctx, pollInterval), "wait")
 }

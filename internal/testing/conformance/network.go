@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc64"
@@ -215,6 +216,26 @@ func (h *harness) ensureVoucher() {
 	if h.node.wasReady && !h.node.hasVoucher && !h.controlsVouchers && !h.isPlaying && slices.ContainsFunc(h.servers, (*testpeer.Peer).IsConnected) {
 		h.node.hasVoucher = true
 		h.connectVoucher()
+	}
+}
+
+// vouchForPlayingChain lets a node that has caught up with a playing chain become ready. That chain has
+// only epoch proofs, which are too old to need no vouchers (SYNC-READY-2). These have no history to serve.
+func (h *harness) vouchForPlayingChain() {
+	if h.node == nil || h.node.command == nil || h.node.hasExited() || h.node.hasVoucher || h.controlsVouchers {
+		return
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, slotDuration) // The node may be paused.
+	defer cancel()
+	status, err := h.node.GetSyncStatus(ctx)
+	if err != nil || status.State != sdk.NodeSyncing || status.FinalizedSlot == 0 || status.HeadSlot+1 < h.getHeadSlot() {
+		return
+	}
+	h.node.hasVoucher = true
+	for _, member := range []uint64{1, 2} {
+		options := h.newMemberOptions(member)
+		options.EditStatus = func(status *types.Status) { status.EarliestSlot = math.MaxUint32 }
+		h.connectExistingPeer(h.startPeer(h.newEmptyChain(), options))
 	}
 }
 

@@ -49,7 +49,7 @@ type testCase struct {
 
 // getCases lists the longest cases first, so that the workers finish together.
 func getCases() []testCase {
-	return slices.Concat(getHostileCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getLedgerCases(),
+	return slices.Concat(getHostileCases(), getLibraryCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getLedgerCases(),
 		getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(),
 		getBroadcastCases(), getSessionCases(), getRequestCases(), getGossipCases(),
 		getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())

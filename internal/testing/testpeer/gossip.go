@@ -66,6 +66,11 @@ func (p *Peer) sendIWant(messageIDs ...string) error {
 	return p.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: messageIDs}}}})
 }
 
+// SendPrune leaves the mesh of the topic with that name, and suggests peers instead.
+func (p *Peer) SendPrune(name string, peers ...*pb.PeerInfo) error {
+	return p.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Prune: []*pb.ControlPrune{{TopicID: new(p.topicPrefix + name), Peers: peers}}}})
+}
+
 func (p *Peer) sendRPC(rpc *pb.RPC) error {
 	encoded, err := proto.Marshal(rpc)
 	if err != nil {

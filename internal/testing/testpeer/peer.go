@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
@@ -52,6 +53,10 @@ type Options struct {
 	ClockOffset time.Duration
 	// FrameDelay is the time before each frame of a response.
 	FrameDelay time.Duration
+	// PieceDelay is the time between a frame's pieces of 32 KiB, the least that counts as progress (REQ-LIMIT-3).
+	PieceDelay time.Duration
+	// IdentifyAnswer, unless nil, replaces the answer of libp2p's identify protocol.
+	IdentifyAnswer []byte
 	// EditStatus, unless nil, changes each status before it is sent.
 	EditStatus func(*types.Status)
 	// Intercept may be nil.
@@ -153,6 +158,12 @@ func Start(ctx context.Context, chain *Chain, options Options) (*Peer, error) {
 		p.host.SetStreamHandler(sessionProtocol, p.readSession)
 		p.host.SetStreamHandler(requestProtocol, p.serveRequest)
 		p.host.SetStreamHandler(partsProtocol, p.readParts)
+	}
+	if options.IdentifyAnswer != nil {
+		p.host.SetStreamHandler(identify.ID, func(stream network.Stream) {
+			_, _ = stream.Write(options.IdentifyAnswer) // The node may refuse it.
+			_ = stream.Close()
+		})
 	}
 	if !options.IsGossipSendOnly {
 		p.host.SetStreamHandler(gossipProtocol, p.readGossip)

@@ -16,8 +16,11 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxBlockCount is the highest count of a request (REQ-LIMIT-1).
-const maxBlockCount = 64
+const (
+	// maxBlockCount is the highest count of a request (REQ-LIMIT-1).
+	maxBlockCount = 64
+	pieceBytes    = 32 << 10
+)
 
 // NewUnavailableResponse returns the response of a server that lacks the data.
 func NewUnavailableResponse() []Frame { return []Frame{{ResponseUnavailable, []byte("unavailable")}} }
@@ -71,13 +74,17 @@ func (p *Peer) serveRequest(stream network.Stream) {
 		response = p.options.Intercept(p.ctx, request, response)
 	}
 	for _, frame := range response {
-		select {
-		case <-time.After(p.options.FrameDelay):
-		case <-p.ctx.Done():
-			return
-		}
-		if _, err := stream.Write(frame.Encode()); err != nil {
-			return
+		delay := p.options.FrameDelay
+		for piece := range slices.Chunk(frame.Encode(), pieceBytes) {
+			select {
+			case <-time.After(delay):
+			case <-p.ctx.Done():
+				return
+			}
+			if _, err := stream.Write(piece); err != nil {
+				return
+			}
+			delay = p.options.PieceDelay
 		}
 	}
 }

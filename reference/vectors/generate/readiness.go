@@ -103,6 +103,8 @@ func addReadinessCases(s *suite) {
 	add("higher_horizons", "low_horizon", newLive(), editPeers(func(peer *readiness.Peer) { peer.Latest.FinalizedHorizon = peer.Latest.Head.Position }))
 	add("stall", "recent_head", newStalled(), keepPeers(2))
 	add("stall_first_slot", "settling", newStalled(), func(v *view) { v.IsSettled = false })
+	add("stall_assumed_synced", "recent_head", newStalled(), func(v *view) { v.IsSettled, v.IsAssumedSynced = false, true })
+	add("outage_assumed_synced_first_slot", "settling", newOutage(), func(v *view) { v.IsSettled, v.IsAssumedSynced = false, true })
 	add("stall_exactly_a_third", "too_few_vouch", newStalled(), keepPeers(1))
 	add("outage", "old_head", newOutage(), keepPeers(2))
 	add("outage_peers_without_signers", "too_few_vouch", newOutage(), removeBacking)
