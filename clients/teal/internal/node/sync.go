@@ -117,7 +117,7 @@ func (c *ChainService) judgePass(pass syncer.Pass) readiness.Decision {
 	view.IsInterrupted = syncer.IsClockStep(n.lastTickSlot.Load(), clockSlot) || !pass.SyncingSince.Equal(snapshot.StateSince)
 	view.IsSettled, view.IsFetching, view.IsAssumedSynced = pass.IsSettled, pass.IsFetching, c.assumesSynced
 	view.IsBacked, view.IsPinEstablished, view.HasMarker = n.signers.isBacked(), c.isPinned, n.countsAsSynced()
-	view.MissingCertificate = n.monitor.GetMissingCertificatePosition()
+	view.MissingCertificate, view.FetchingMs = n.monitor.GetMissingCertificatePosition(), uint64(pass.FetchingTime.Milliseconds())
 	decision := readiness.Decide(view)
 	n.Logger.Debug("sync pass ended", "is_ready", decision.IsReady, "reason", decision.Reason)
 	// Peers without stake may fill an isolated node's target, so that NET-PEERS-2 dials no other.

@@ -18,6 +18,9 @@ const (
 	maxLiveChainAge          = 8
 	maxMissingCertificateAge = 32
 	maxBehindDuration        = 2
+	maxFinalizedAge          = 1
+	// MaxFetchingSlots is how long open fetches that deliver no certificate delay readiness.
+	MaxFetchingSlots = 2
 )
 
 // HeadState tells what the node knows of a reported head.
@@ -65,7 +68,7 @@ type View struct {
 
 	IsBacked, ArePeersConfigured, IsPinEstablished, HasMarker bool
 	IsAssumedSynced, IsSettled, IsFetching, IsInterrupted     bool
-	BehindMs                                                  uint64
+	BehindMs, FetchingMs                                      uint64
 }
 
 // Reason names the row of SYNC-READY-2 or SYNC-READY-3 that decided.
@@ -81,6 +84,9 @@ const (
 
 // ReasonIsolated is the reason of a node that has no current peer or, in a stall, no stake among itself and those peers.
 const ReasonIsolated Reason = "isolated"
+
+// ReasonFetching is the reason of a node that waits for an open fetch.
+const ReasonFetching Reason = "fetching"
 
 // IsOfStake reports whether peers of further members may remove the reason.
 func (r Reason) IsOfStake() bool {
@@ -142,7 +148,7 @@ func (v *View) findObjection(isBehind bool) Reason {
 	return ""
 }
 
-// judgeHead decides by the head's age. Unless a recent certificate vouches for the head, members must.
+// judgeHead decides by the head's age. Unless a recent finality proof vouches for the head, members must.
 func (v *View) judgeHead() (bool, Reason) {
 	isRecent, needsVouching := v.isWithin(v.Head.Position, maxRecentHeadAge), v.ArePeersConfigured && !v.IsAssumedSynced
 	total := v.sumTotalStake()
@@ -153,9 +159,9 @@ func (v *View) judgeHead() (bool, Reason) {
 		return 3*v.sumStake(combinePredicates(isSelected, v.isDisputing)) >= total
 	}
 	switch {
-	case isRecent && v.isWithin(v.Head.JustifiedPosition, maxCertifiedAge):
+	case isRecent && v.isWithin(types.NewPlainPosition(max(v.FinalizedHorizon.GetSlot(), 1)), maxFinalizedAge):
 		return true, "certified_head"
-	case v.ArePeersConfigured && !v.IsSettled:
+	case v.ArePeersConfigured && !v.IsSettled && (!v.IsAssumedSynced || !isRecent):
 		return false, "settling"
 	case needsVouching && 3*v.sumVouchingStake(func(*Peer) bool { return false }) <= total:
 		return false, reasonTooFewVouch
@@ -167,8 +173,8 @@ func (v *View) judgeHead() (bool, Reason) {
 		return false, reasonDisputedVouchers
 	case !v.HasMarker:
 		return false, "never_synced"
-	case v.IsFetching:
-		return false, "fetching"
+	case v.IsFetching && v.FetchingMs < MaxFetchingSlots*v.Config.SlotDurationMs:
+		return false, ReasonFetching
 	case v.holdsWithoutAnyClient(isDisputed):
 		return false, "disputed"
 	}

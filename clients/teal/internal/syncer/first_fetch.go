@@ -43,7 +43,7 @@ func (t *firstFetchTracker) hasOpenFetch(syncingSince time.Time) bool {
 	return false
 }
 
-// sendBlocksRequest is sendRequest for blocks. A member's first fetch delays readiness until it ends (REQ-LIMIT-3).
+// sendBlocksRequest is sendRequest for blocks. A member's first fetch delays readiness, for a limited time (SYNC-READY-2).
 func (f *fetch) sendBlocksRequest(ctx context.Context, kind uint8, request any, receive func(payload []byte) error) error {
 	state, syncingSince := f.node.GetSyncState()
 	// An unverified peer has no verified member, and could delay readiness again with each new key.

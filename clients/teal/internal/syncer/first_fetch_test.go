@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
@@ -97,5 +98,41 @@ func TestKnownBlocksInSeparateResponsesDoNotHideASlowPeer(t *testing.T) {
 		if actual := time.Since(start); actual != minSlowFetchTimeout {
 			t.Errorf("the pass waited %s, expected %s", actual, minSlowFetchTimeout)
 		}
+	})
+}
+
+// fetchingNode answers every pass with the reason fetching.
+type fetchingNode struct{ duplicateRejectingNode }
+
+func (n *fetchingNode) FinishPass(pass Pass) readiness.Decision {
+	n.passes = append(n.passes, pass)
+	return readiness.Decision{Reason: readiness.ReasonFetching}
+}
+
+func TestFetchingTimeReachesTwoSlotsUnlessACertificateOrAPeriodRestartsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		builder, peers := testchain.New(t, 4, 1, 8), new(unresponsivePeers)
+		node := &fetchingNode{duplicateRejectingNode{passRecorder{tree: newGenesisChain(t, builder.Fork())}}}
+		syncer := New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+		expectPass := func(description string, expected time.Duration) {
+			t.Helper()
+			peers.statuses = []wire.PeerStatus{{IsLive: true, ReceivedAt: time.Now().Add(1)}}
+			syncer.runPassAndWait(t.Context(), node.syncingSince)
+			if actual := node.passes[len(node.passes)-1].FetchingTime; actual != expected {
+				t.Fatalf("%s: fetching_time=%s, expected %s", description, actual, expected)
+			}
+		}
+		slot := syncer.slotDuration
+		expectPass("the first pass", 0)
+		time.Sleep(slot / 2)
+		expectPass("a late pass", slot*3/2)
+		expectPass("the pass that is due at the limit", 2*slot)
+		testchain.Check(t, node.tree.Import(builder.Extend(1, state.Candidates{}, nil), 1<<50))
+		expectPass("a block without a certificate", 3*slot)
+		testchain.Check(t, node.tree.Import(builder.Extend(1, state.Candidates{Certificates: builder.CertifyBlock()}, nil), 1<<50))
+		expectPass("a certificate", 0)
+		expectPass("the pass after it", slot)
+		node.syncingSince = time.Now()
+		expectPass("a new period", 0)
 	})
 }

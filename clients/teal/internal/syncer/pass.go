@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -34,8 +35,28 @@ type Pass struct {
 	// SyncingSince is the start of the period of syncing in which the pass started.
 	SyncingSince          time.Time
 	IsSettled, IsFetching bool
+	// FetchingTime is fetching_ms.
+	FetchingTime time.Duration
 	// Statuses has the pass status of each peer that took part.
 	Statuses map[types.EdKey]wire.Status
+}
+
+// fetchingPeriod starts with the first evaluation that gives the reason fetching, and ends when either other field changes.
+type fetchingPeriod struct {
+	startedAt, syncingSince time.Time
+	justified               types.Position
+}
+
+// measureFetching returns fetching_ms of readiness.md.
+func (s *Syncer) measureFetching(syncingSince time.Time) time.Duration {
+	justified := s.node.GetView().GetHead().Header.JustifiedPosition
+	if !s.fetching.syncingSince.Equal(syncingSince) || justified.IsAfter(s.fetching.justified) {
+		s.fetching = fetchingPeriod{syncingSince: syncingSince, justified: justified}
+	}
+	if s.fetching.startedAt.IsZero() {
+		return 0
+	}
+	return s.measureSince(s.fetching.startedAt)
 }
 
 // runPassAndWait runs one sync pass and waits until the next is due (SYNC-ROUND-1).
@@ -57,6 +78,7 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	// importCount is read last, so that a fetch that imports a block and ends meanwhile is not missed.
 	pass.IsFetching = s.firstFetches.hasOpenFetch(syncingSince) || s.deliveringCount.Load() > 0 || s.importCount.Load() > startCount
 	hasNews := s.newNewsPredicate(known, pass.Statuses)
+	pass.FetchingTime = s.measureFetching(syncingSince)
 	decision := s.node.FinishPass(pass)
 	if decision.Reason.IsOfStake() {
 		s.reputation.readmitSlowPeers()
@@ -64,6 +86,12 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	deadline := s.firstStatusAt.Add(s.slotDuration) // From then on a pass is settled.
 	if !start.Before(deadline) {
 		deadline = start.Add(s.slotDuration)
+	}
+	if maxTime := readiness.MaxFetchingSlots * s.slotDuration; decision.Reason == readiness.ReasonFetching && pass.FetchingTime < maxTime {
+		s.fetching.startedAt = cmp.Or(s.fetching.startedAt, s.clock.Now())
+		if limit := s.fetching.startedAt.Add(maxTime); limit.Before(deadline) {
+			deadline = limit
+		}
 	}
 	for ctx.Err() == nil && s.clock.Now().Before(deadline) {
 		state, _ := s.node.GetSyncState()

@@ -111,6 +111,7 @@ type Syncer struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	firstStatusAt   time.Time
+	fetching        fetchingPeriod
 	attempts        map[types.EdKey]*attempt
 	backgroundFetch *fetch // The latest that was slow from its start.
 	// abandonCount is the number of stalled downloads since the last that succeeded.

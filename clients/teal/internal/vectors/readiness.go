@@ -47,6 +47,7 @@ type readinessInput struct {
 	IsFetching         bool          `json:"is_fetching"`
 	IsInterrupted      bool          `json:"is_interrupted"`
 	BehindMs           jsontext.Uint `json:"behind_ms"`
+	FetchingMs         jsontext.Uint `json:"fetching_ms"`
 }
 
 func toPosition(encoded jsontext.Uint) types.Position {
@@ -74,6 +75,7 @@ func runReadiness(in *input) (object, error) {
 		MissingCertificate: toPosition(in.MissingCertificateSlot), Member: uint64(in.Member),
 		IsBacked: in.IsBacked, ArePeersConfigured: in.ArePeersConfigured, IsPinEstablished: in.IsPinEstablished, HasMarker: in.HasMarker,
 		IsAssumedSynced: in.IsAssumedSynced, IsSettled: in.IsSettled, IsFetching: in.IsFetching, IsInterrupted: in.IsInterrupted, BehindMs: uint64(in.BehindMs),
+		FetchingMs: uint64(in.FetchingMs),
 	}
 	for _, stake := range in.Stakes {
 		view.Stakes = append(view.Stakes, uint64(stake))
