@@ -33,6 +33,7 @@ func getJoinCases() []testCase {
 		{"join/endless_anchor", "SYNC-FETCH-3", func(h *harness) { checkEndlessServer(h, testpeer.RequestAnchor) }},
 		{"join/endless_handoffs", "SYNC-FETCH-3", func(h *harness) { checkEndlessServer(h, testpeer.RequestHandoffs) }},
 		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkCheckpointSync},
+		{"join/state_before_anchor", "API-ID-1", checkStateBeforeAnchor},
 		{"join/backfill", "SYNC-BACKFILL-1 STATUS-1 SUBMIT-3 API-ID-1 API-FEED-1", checkBackfill},
 		{"join/backfilled_records", "SYNC-BACKFILL-2 REQ-RECORD-2", checkBackfilledRecords},
 		{"join/repeated_record_backfill", "SYNC-BACKFILL-2", checkRepeatedRecordBackfill},
@@ -76,6 +77,23 @@ func (h *harness) expectJoined() {
 	h.waitUntilSynced()
 	h.expectState(sdk.Head, h.chain.GetHead(), false)
 	h.expectCheckpoints(h.chain.GetFinalizedEpoch())
+}
+
+// checkStateBeforeAnchor asks for the state of a finalized block, which exists although the node has never had it.
+func checkStateBeforeAnchor(h *harness) {
+	transfers := h.createHistory()
+	firstSlot := newSlotLimit(2 * slotsPerEpoch)
+	h.joinThrough(withholdBlocks(firstSlot))
+	h.expectJoined()
+	expectUnavailable := func() {
+		for _, suffix := range []string{"", "/manifest", "/chunks/0"} {
+			h.expectError(h.node.sendGet("/puddlewick/v1/states/1"+suffix), http.StatusGone, sdk.ErrHistoryUnavailable)
+		}
+	}
+	expectUnavailable()
+	firstSlot.Store(0)
+	h.expectBackfilled(transfers)
+	expectUnavailable()
 }
 
 // expectOnlyGenesisFinalized checks that a syncing node answers with the genesis block (SYNC-STATE-1) or one of allowedErrors.

@@ -108,7 +108,7 @@ func checkRetentionAfterStall(h *harness) {
 	h.extendWith(types.BlockBody{Transfers: h.buildTransfers(1, 1)})
 	h.setChain(buildBlocks(h.chain, stallEndEpoch*slotsPerEpoch, (*testpeer.Chain).Extend))
 	h.waitUntilSynced()
-	h.extendBy((stallEndEpoch+retainedEpochCount+1)*slotsPerEpoch - 1 - int(h.getHeadSlot()))
+	h.extendBy((stallEndEpoch+retainedEpochCount+2)*slotsPerEpoch - 1 - int(h.getHeadSlot()))
 	for range 2 {
 		h.waitUntilSynced()
 		h.waitSlots(2)

@@ -111,7 +111,7 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	w, head, image := n.world, n.getHead(), &n.owner.image
 	completedMembers, vouchingMembers := n.listCompletedMembers()
 	isNearClock := n.isNearClock()
-	isCertified := isNearClock && int64(head.JustifiedPosition.GetSlot()) >= n.getClockSlot()-4
+	isCertified := isNearClock && int64(max(n.getHorizon().GetSlot(), 1)) >= n.getClockSlot()-1
 	switch {
 	case len(completedMembers) == 0:
 		w.reportViolation("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)",
@@ -120,8 +120,8 @@ func (n *nodeProcess) checkSyncExit(action string) {
 		w.reportViolation("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)",
 			n.name, action, head.Position.GetSlot(), n.getClockSlot())
 	case !isCertified && !exceedsThirdOfStake(&w.history.blocks[n.view.HeadRoot].State.Core, vouchingMembers):
-		w.reportViolation("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
-			n.name, action, head.JustifiedPosition.GetSlot(), n.getClockSlot(), vouchingMembers)
+		w.reportViolation("P4", "%s %s with horizon_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
+			n.name, action, n.getHorizon().GetSlot(), n.getClockSlot(), vouchingMembers)
 	case !isCertified && w.nowMs < n.syncStartMs+slotMs:
 		w.reportViolation("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-READY-2)",
 			n.name, action, head.Position.GetSlot(), n.getClockSlot(), w.nowMs-n.syncStartMs)
