@@ -400,3 +400,18 @@ func TestReplacedSignaturesTakeNoRoom(t *testing.T) {
 	f.checkSubmit(rotated.SignSequence(f.random, 5, 5), "pending pool_full")
 	f.checkSubmit(rotated.SignTransfer(types.Transfer{Sender: 1})[:], "pending")
 }
+
+func TestSupersededTransferIsNotAcknowledgedDuringAnOverflow(t *testing.T) {
+	f := newFixture(t, 4)
+	lost, winner := f.genesis.SignSequence(f.random, 1, 1), f.genesis.SignSequence(f.random, 1)
+	f.checkSubmit(lost, "pending pending")
+	f.genesis = f.includeTransfers(winner, true)
+	f.current.Finalized = f.genesis.State
+	transfers := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{3}, 6)...)
+	f.includeTransfers(transfers, true)
+	f.checkSubmit(transfers, "included included included included included included")
+	f.setHead(f.genesis, false, nil)
+	resubmitted := slices.Concat(pickTransfers(lost, 1), pickTransfers(transfers, 5))
+	f.checkStatuses(resubmitted, "superseded pending")
+	f.checkSubmit(resubmitted, "pool_full pending")
+}

@@ -19,6 +19,8 @@ type submission struct {
 	batch *Batch
 	// held has the batch's transfers that are in the log although they are not queued.
 	held map[types.TransferID][]heldlog.Record
+	// isOverflowing has the batch's transfers that wait in the log for room in the queues (HOLD-2).
+	isOverflowing map[types.TransferID]bool
 	// extended has the detached senders whose queues the batch has extended, each with its next nonce.
 	extended map[uint64]uint64
 
@@ -55,18 +57,25 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	p.ScheduleChecks(batch, current.Head, current.Finalized)
 	batch.Verify()
 	ids := batch.GetIDs()
-	var unqueued []types.TransferID
+	var unqueued, checked []types.TransferID
 	for index, id := range ids {
-		if senderNonce := id.GetSenderNonce(); !IsUsed(current.Finalized, senderNonce) && batch.checks[index].isChecked &&
-			(p.hasOverflow || p.detached[senderNonce.Sender].staleCount > 0 || current.Inclusions[senderNonce] != nil) {
-			unqueued = append(unqueued, id)
+		if senderNonce := id.GetSenderNonce(); !IsUsed(current.Finalized, senderNonce) && batch.checks[index].isChecked {
+			if p.hasOverflow {
+				checked = append(checked, id)
+			}
+			if p.detached[senderNonce.Sender].staleCount > 0 || current.Inclusions[senderNonce] != nil {
+				unqueued = append(unqueued, id)
+			}
 		}
 	}
 	held, err := p.findHeld(unqueued)
-	if err := cmp.Or(err, p.discountSuperseded(current)); err != nil {
+	isOverflowing, overflowErr := p.findPending(current, checked)
+	if err := cmp.Or(err, overflowErr, p.discountSuperseded(current)); err != nil {
 		return nil, err
 	}
-	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}}
+	s := &submission{
+		Pool: p, Chain: current, batch: batch, held: held, isOverflowing: isOverflowing, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{},
+	}
 	batch.predecessors = map[uint64]predecessorRange{}
 	s.countStale()
 	p.log.Reserve(len(ids))
@@ -122,7 +131,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return Answer{Status: StatusPending}
 	case senderNonce.Nonce < expectedNonce:
 		return newRejection("SUBMIT-5", types.CodeNonceConflict, "a different transfer of sender=%d has nonce=%d", senderNonce.Sender, senderNonce.Nonce)
-	case s.hasOverflow && isHeldUnder(s.held[id], account.GetKey()):
+	case s.isOverflowing[id]:
 		return Answer{Status: StatusPending}
 	case s.Head.GetAccount(parties.Recipient) == nil:
 		return newRejection("SUBMIT-6", types.CodeUnknownRecipient, "recipient=%d, expected below %d", parties.Recipient, s.Head.GetAccountCount())
@@ -154,13 +163,17 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	return Answer{Status: StatusPending, IsFirstSubmission: !isRenewal}
 }
 
-func isHeldUnder(records []heldlog.Record, key *types.EdKey) bool {
-	for index := range records {
-		if records[index].IsVerifiedUnder(key) {
-			return true
-		}
+// findPending returns those of ids whose status is pending. The log also has superseded and stale transfers.
+func (p *Pool) findPending(current *Chain, ids []types.TransferID) (map[types.TransferID]bool, error) {
+	if len(ids) == 0 {
+		return nil, nil
 	}
-	return false
+	answers, err := p.StartStatusQuery(current, ids, nil).Finish()
+	isPending := map[types.TransferID]bool{}
+	for _, answer := range answers {
+		isPending[answer.ID] = answer.Err == nil && answer.Status == StatusPending
+	}
+	return isPending, err
 }
 
 // holdIncluded appends a transfer of the head's chain to the log unless it is there (SUBMIT-5).
