@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxMemberBufferBytes is above the windows of all responses that a syncing node has open at once.
-	maxMemberBufferBytes          = 64 << 20
+	// maxMemberBufferBytes is above the responses that a syncing node has open to one member at once: 7 MiB of chunks, or a
+	// window for each of a fetch, a slow fetch and the backfill.
+	maxMemberBufferBytes          = 32 << 20
 	maxUnauthenticatedBufferBytes = 32 << 20
 	// streamOverheadBytes is charged for a stream and its goroutine, and frameOverheadBytes for each buffered frame.
 	streamOverheadBytes = 12 << 10

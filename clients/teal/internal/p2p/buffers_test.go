@@ -1,12 +1,19 @@
 package p2p
 
 import (
+	"errors"
 	"io"
+	"net"
 	"net/netip"
+	"reflect"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	libp2pyamux "github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -46,4 +53,26 @@ func TestChargesEndWithTheirRequestsAndConnections(t *testing.T) {
 	})
 	testchain.Check(t, client.Close())
 	testchain.WaitUntil(t, "nothing is charged", func() bool { return getCharge(server) == 0 })
+}
+
+func TestResetStreamIsCollectedWhileItsHandlerStillHasIt(t *testing.T) {
+	local, remote := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, remote) }()
+	session, err := libp2pyamux.DefaultTransport.NewConn(local, false, nil)
+	testchain.Check(t, err)
+	defer session.Close()
+	inner, err := session.OpenStream(t.Context())
+	testchain.Check(t, err)
+	var isCollected atomic.Bool
+	runtime.AddCleanup((*byte)(reflect.ValueOf(inner).UnsafePointer()), func(struct{}) { isCollected.Store(true) }, struct{}{})
+	stream, err := meteredSession{account: newBufferLimits().openAccount("", netip.Prefix{}, local)}.meterStream(inner, nil)
+	testchain.Check(t, err)
+	testchain.Check(t, stream.Reset())
+	testchain.WaitUntil(t, "yamux's stream is collected", func() bool {
+		runtime.GC()
+		return isCollected.Load()
+	})
+	if _, err := stream.Read(nil); !errors.Is(err, network.ErrReset) {
+		t.Errorf("a later read has error=%v, expected %v", err, network.ErrReset)
+	}
 }

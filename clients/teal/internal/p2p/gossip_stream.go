@@ -30,6 +30,9 @@ const (
 	maxUnhandledRPCBytes  = 4 * maxGossipMessageBytes
 )
 
+// maxGossipStreamsPerPeer leaves room for replaced streams, whose handlers wait for each other in gossipsub.
+const maxGossipStreamsPerPeer = 2 * maxConnectionsPerPeer
+
 // rpcLimits bounds the RPCs that one member's peers make gossipsub decode.
 type rpcLimits struct {
 	unhandledBytes *semaphore.Weighted
@@ -72,15 +75,19 @@ type gossipHost struct {
 
 func (g gossipHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
 	g.Host.SetStreamHandler(id, func(stream network.Stream) {
+		defer func() { _ = stream.Reset() }()
 		current := g.port.attachConnection(stream.Conn())
 		if current == nil {
-			_ = stream.Reset()
+			return
+		}
+		streamCount := current.gossipStreamCount.Add(1)
+		defer current.gossipStreamCount.Add(-1)
+		if streamCount > maxGossipStreamsPerPeer {
 			return
 		}
 		ctx, cancel := context.WithCancel(current.ctx)
 		defer cancel()
 		if _, err := g.port.waitForRPCLimits(ctx, current); err != nil {
-			_ = stream.Reset()
 			return
 		}
 		reader := &rpcStream{Stream: stream, port: g.port, peer: current, ctx: ctx, cancel: cancel}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -123,33 +124,73 @@ func (s meteredSession) meterStream(stream network.MuxedStream, err error) (netw
 	// libp2p's stream type is yamux.Stream without its methods.
 	id := reflect.ValueOf(stream).Convert(reflect.TypeFor[*yamux.Stream]()).Interface().(*yamux.Stream).StreamID()
 	s.account.openStream(id)
-	return &meteredStream{stream, s.account, id}, nil
+	metered := &meteredStream{account: s.account, id: id}
+	metered.stream.Store(&stream)
+	return metered, nil
 }
 
-// meteredStream refunds what is read or discarded.
+// meteredStream refunds what is read or discarded. yamux keeps the unread bytes of a stream that has ended for as long as
+// anything refers to it, so Close and Reset drop the reference.
 type meteredStream struct {
-	network.MuxedStream
+	stream  atomic.Pointer[network.MuxedStream]
 	account *bufferAccount
 	id      uint32
 }
 
+// callStream returns network.ErrReset if the stream has ended.
+func (s *meteredStream) callStream(call func(network.MuxedStream) error) error {
+	stream := s.stream.Load()
+	if stream == nil {
+		return network.ErrReset
+	}
+	return call(*stream)
+}
+
+// endStream does nothing if the stream has ended.
+func (s *meteredStream) endStream(end func(network.MuxedStream) error) error {
+	stream := s.stream.Swap(nil)
+	if stream == nil {
+		return nil
+	}
+	defer s.account.closeStream(s.id)
+	return end(*stream)
+}
+
 func (s *meteredStream) Read(buffer []byte) (int, error) {
-	count, err := s.MuxedStream.Read(buffer)
+	stream := s.stream.Load()
+	if stream == nil {
+		return 0, network.ErrReset
+	}
+	count, err := (*stream).Read(buffer)
 	s.account.releaseBytes(s.id, count)
 	return count, err
 }
 
-func (s *meteredStream) Close() error {
-	defer s.account.closeStream(s.id)
-	return s.MuxedStream.Close()
+func (s *meteredStream) Write(data []byte) (int, error) {
+	stream := s.stream.Load()
+	if stream == nil {
+		return 0, network.ErrReset
+	}
+	return (*stream).Write(data)
 }
 
-func (s *meteredStream) Reset() error {
-	defer s.account.closeStream(s.id)
-	return s.MuxedStream.Reset()
-}
+func (s *meteredStream) Close() error      { return s.endStream(network.MuxedStream.Close) }
+func (s *meteredStream) Reset() error      { return s.endStream(network.MuxedStream.Reset) }
+func (s *meteredStream) CloseRead() error  { return s.callStream(network.MuxedStream.CloseRead) }
+func (s *meteredStream) CloseWrite() error { return s.callStream(network.MuxedStream.CloseWrite) }
 
 func (s *meteredStream) ResetWithError(code network.StreamErrorCode) error {
-	defer s.account.closeStream(s.id)
-	return s.MuxedStream.ResetWithError(code)
+	return s.endStream(func(stream network.MuxedStream) error { return stream.ResetWithError(code) })
+}
+
+func (s *meteredStream) SetDeadline(deadline time.Time) error {
+	return s.callStream(func(stream network.MuxedStream) error { return stream.SetDeadline(deadline) })
+}
+
+func (s *meteredStream) SetReadDeadline(deadline time.Time) error {
+	return s.callStream(func(stream network.MuxedStream) error { return stream.SetReadDeadline(deadline) })
+}
+
+func (s *meteredStream) SetWriteDeadline(deadline time.Time) error {
+	return s.callStream(func(stream network.MuxedStream) error { return stream.SetWriteDeadline(deadline) })
 }

@@ -56,9 +56,9 @@ type peer struct {
 	probeStarted  chan struct{}
 	probeStatuses chan *wire.Status
 	// decided is closed when the peer is neither pending nor probed any more, and closed when it is disconnected.
-	decided, closed                    chan struct{}
-	requestSlots, serveSlots           chan struct{}
-	servedStreamCount, partStreamCount atomic.Int32
+	decided, closed                                       chan struct{}
+	requestSlots, serveSlots                              chan struct{}
+	servedStreamCount, partStreamCount, gossipStreamCount atomic.Int32
 	// ctx ends when the peer is disconnected.
 	ctx    context.Context
 	cancel context.CancelFunc
