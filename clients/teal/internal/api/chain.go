@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"net/http"
 	"slices"
+	"strconv"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
@@ -242,7 +244,9 @@ func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([
 	})
 	if err == nil && !isInMemory {
 		manifest := c.snapshot.Store.GetManifest(block.Header.StateRoot)
-		if manifest == nil {
+		if _, err := strconv.ParseUint(c.request.PathValue("id"), 10, 64); manifest == nil && err == nil && c.snapshot.IsFinalized(block.Header.Position) {
+			return newHTTPError(http.StatusGone, types.CodeHistoryUnavailable, "this node no longer has the state of position=%d", block.Header.Position)
+		} else if manifest == nil {
 			return failNotFound("this node does not keep the state of position=%d", block.Header.Position)
 		}
 		data, err = fromDisk(block.Header.StateRoot, manifest)

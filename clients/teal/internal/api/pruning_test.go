@@ -56,3 +56,15 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
 		t.Errorf("earliest_slot=%d, expected %d", slot, lastCutoffSlot)
 	}
 }
+
+func TestFinalizedStateThatIsNotKeptIsUnavailable(t *testing.T) {
+	const blockCount = 30
+	builder, random := testchain.New(t, 4, 1, 8), rand.New(rand.NewPCG(1, 2))
+	server := startServerAt(t, builder, blockCount)
+	for range blockCount {
+		testchain.Check(t, server.node.Chain.ImportFetched(builder.ExtendRandomly(random, 1, 1, true)))
+	}
+	for _, suffix := range []string{"", "/manifest", "/chunks/0"} {
+		expectStatus(t, server, "GET /puddlewick/v1/states/1"+suffix+" HTTP/1.1\r\nHost: localhost\r\n\r\n", http.StatusGone)
+	}
+}

@@ -37,7 +37,7 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 			server.importBlocks(t, 40, false)
 			server.importBlocks(t, laterBlockCount, true)
 			f := newJoinedFixture(t, server)
-			testchain.Check(t, f.store.SetRetainEpochs(3))
+			testchain.Check(t, f.store.SetRetainEpochs(2))
 			f.setPeerPort(servingPorts{server: server})
 			f.runSyncer(t, 4)
 			if limit, earliest := f.store.GetRetentionSlot(), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit {

@@ -44,10 +44,12 @@ func TestRetentionFollowsFinalizedProgressWhateverTheClock(t *testing.T) {
 				f.expectRetention(t, fmt.Sprintf("clock_slot=%d", clockSlot), 0)
 			}
 			f.importBlocks(t, 3, true)
-			f.expectRetention(t, "four epochs count", 32)
+			f.expectRetention(t, "four epochs count, and the first proof may have been signed in the second", 0)
+			f.importBlocks(t, 8, true)
+			f.expectRetention(t, "five epochs count", 32)
 			f.restartNode(t)
 			f.importBlocks(t, 16, true)
-			f.expectRetention(t, "six epochs count", 48)
+			f.expectRetention(t, "seven epochs count", 48)
 		})
 	}
 }

@@ -81,7 +81,7 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	testchain.Check(t, f.store.SetRetainEpochs(2))
 	transfers := types.Transfers(f.builder.SignTransfer(types.Transfer{ExpirySlot: types.MaxSlot})[:])
 	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
-	f.importBlocks(t, 42, true)
+	f.importBlocks(t, 50, true)
 	f.becomeReady()
 	answers, err := f.getStatuses(t, transfers)
 	if err != nil || types.GetCode(answers[0].Err) != types.CodeHistoryUnavailable {

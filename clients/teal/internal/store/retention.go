@@ -81,7 +81,7 @@ func (s *Store) updateRetentionSlot() error {
 	var entries []countedEpoch
 	var err error
 	if s.retainEpochs > 0 {
-		skippedCount := min(s.retainEpochs, types.MaxSlot) + 1
+		skippedCount := min(s.retainEpochs, types.MaxSlot) + 2
 		entries, err = querySealed[countedEpoch](s.database, "SELECT entry FROM counted_epochs ORDER BY epoch DESC LIMIT 1 OFFSET ?", skippedCount)
 	}
 	if err != nil || len(entries) == 0 {
