@@ -62,7 +62,7 @@ func getMutants() map[string]mutant {
 		"member/false_horizon":   newMutant(staysBehind, forceCondition("readiness/decision.go", "v.isWithin(v.Head.Justified, maxHorizonAgeSlots)")),
 		"member/repeated_blocks": newMutant(staysBehind, disableCondition("syncer/blocks.go", "!block.Header.Position.IsAfter(f.lastPosition)")),
 		"member/first_peer": newMutant("the node announced is_ready",
-			forceCondition("readiness/decision.go", "v.isWithin(v.Head.Justified, maxJustifiedAgeSlots)")),
+			forceCondition("readiness/decision.go", "v.hasRecentFinality()")),
 		"member/quarter_of_the_stake": newMutant("peers have no stake: state=ready", disableCondition("readiness/decision.go", "!v.IsAssumedSynced"),
 			disableCondition("readiness/predicates.go", "v.getStake(v.Member) == 0")),
 		"member/false_clocks": newMutant("peer clock offset in NodeStatus=1h", insertStatement("wire/status.go", "return samples",

@@ -65,3 +65,6 @@ func getFrameLimit(kind uint8) int {
 	}
 	return wire.DefaultFrameLimit
 }
+
+// FitsFrame reports whether a receiver accepts a frame of kind with a payload of payloadLength bytes.
+func FitsFrame(kind uint8, payloadLength int) bool { return 1+payloadLength <= getFrameLimit(kind) }

@@ -86,8 +86,11 @@ func (n *core) FindImportingPosition() (position types.Position, mayChange bool)
 	if position.IsAfter(head) {
 		return position, mayChange
 	}
-	slot := n.network.GetNonNegativeSlot(n.clock.Now())
-	if initial := types.NewSegmentPosition(slot, 0, 1); head.GetSlot() < slot && n.validator.HasPreview(slot) && len(n.chain.Tree.ListEntriesAt(initial)) == 0 {
+	now := n.clock.Now()
+	slot := n.network.GetNonNegativeSlot(now)
+	// A preview does not show that the proposer's signer works, so it holds the backups back only briefly.
+	isPreviewed := now.Sub(n.network.GetSlotStart(int64(slot))) < n.network.GetDuration(timing.PreviewImportOffset) && n.validator.HasPreview(slot)
+	if initial := types.NewSegmentPosition(slot, 0, 1); head.GetSlot() < slot && isPreviewed && len(n.chain.Tree.ListEntriesAt(initial)) == 0 {
 		return initial, mayChange
 	}
 	return types.Position{}, mayChange

@@ -128,7 +128,8 @@ func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset
 	interval := n.network.GetDuration(timing.PreviewInterval)
 	nextOffset = max(0, offset).Truncate(interval) + interval
 	isBlockExpected := offset < n.network.GetDuration(timing.PreviewBlockOffset) || len(n.imports.listHeaders())+len(n.exchange.ListIncomplete()) > 0
-	if head.Position.GetSlot()+1 < slot && isBlockExpected {
+	// After an empty slot, a preview would delay the backups of the next one too.
+	if head.Position.GetSlot()+2 < slot || head.Position.GetSlot()+1 < slot && isBlockExpected {
 		return nextOffset
 	}
 	if n.pool.IsStreaming() && !p.isStreamPreviewDue(slot, offset) {

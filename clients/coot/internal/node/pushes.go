@@ -85,7 +85,11 @@ func (s *pushState) getCertificateTime() time.Duration {
 
 // getCertificateTimeout returns max(I, 1.5 * t) of SEGMENT-PUSH-1 and SEGMENT-STATUS-2.
 func (n *core) getCertificateTimeout() time.Duration {
-	return max(n.chain.GetSegmentInterval(), n.pushes.getCertificateTime()*3/2)
+	certificateTime := n.pushes.getCertificateTime()
+	if certificateTime > n.network.GetDuration(timing.Slot) {
+		certificateTime = 0 // It has measured an outage or a pause.
+	}
+	return max(n.chain.GetSegmentInterval(), certificateTime*3/2)
 }
 
 // scheduleHeadAnnouncement starts the certificate timeout of a new head with a number above 1, and cancels that of the previous head.
@@ -115,7 +119,8 @@ func (n *core) announceUncertifiedHead() time.Duration {
 }
 
 func (n *core) isPushed(block *types.Block) bool {
-	return n.chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= gossip.MaxPushedTransfers
+	return n.chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= gossip.MaxPushedTransfers &&
+		direct.FitsFrame(direct.KindPushedBlock, block.CountBytes())
 }
 
 // probeLinks pings all foreign links for a block that the node has built. The near ones answer while it is confirmed (SEGMENT-PROBE-1).
@@ -132,7 +137,8 @@ func (n *core) probeLinks(block *types.Block) {
 
 // startRepair pushes a block again to the members whose receivers have not answered its probe in time. repair may be nil.
 func (n *core) startRepair(repair *roundtrip.Repair) {
-	if repair == nil {
+	// A probe that has measured an outage or a pause gives a timeout past the slot of its segment.
+	if repair == nil || repair.EndsAt-repair.DueAt > n.network.GetDuration(timing.Slot) {
 		return
 	}
 	n.StartJob(func() {

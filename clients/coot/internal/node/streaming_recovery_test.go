@@ -1,10 +1,13 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -105,4 +108,50 @@ func TestUncertifiedOwnBlockIsPushedToLinksThatOpenLater(t *testing.T) {
 	f.deliverCertificate(f.CertifyBlock(first))
 	f.openLinks(3)
 	expectPushes("certified block", make([]int, 7)...)
+}
+
+func TestCertificateAfterAnOutageIsNoSample(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	tip := f.importInitial(f.Genesis, 1)
+	f.clock.advanceTime(f.GetDuration(1) + time.Millisecond)
+	f.deliverCertificate(f.CertifyBlock(tip))
+	if actual, expected := f.core.getCertificateTimeout(), f.core.chain.GetSegmentInterval(); actual != expected {
+		t.Errorf("SEGMENT-PUSH-1: certificate_timeout=%s, expected %s", actual, expected)
+	}
+}
+
+func TestBlockAboveThePushFrameLimitIsNotPushed(t *testing.T) {
+	const frameLimit = 2 << 20
+	f := newStreamingFixture(t, 16)
+	for frameLength, expected := range map[int]bool{frameLimit: true, frameLimit + 1: false} {
+		block := *f.ExtendChain(f.Genesis, 1, types.BlockBody{}).Block
+		block.EncodedBody = make([]byte, frameLength-1-types.BodyOffset)
+		if actual := f.core.isPushed(&block); actual != expected {
+			t.Errorf("SEGMENT-PUSH-1: is_pushed=%t with frame_length=%d, expected %t", actual, frameLength, expected)
+		}
+	}
+}
+
+// acceptPreview delivers a route of the slot's proposer whose first node has keyNumber, and a preview of that node.
+func (f *streamingFixture) acceptPreview(slot, keyNumber uint64) {
+	node := types.RouteNode{PublicKey: testchain.GetPublicKey(keyNumber), DirectAddress: []byte("192.0.2.1:1")}
+	route := f.SignRoute(types.Route{Slot: slot, GroupID: f.core.chain.GetHeadSchedule().GetProposer(slot).GroupID, Nodes: []types.RouteNode{node}})
+	f.core.ValidateGossip(types.EdKey{}, gossip.TopicRoute, types.Encode(route))
+	signed := &types.SignedPreview{Preview: types.Preview{Slot: slot, PartRoots: []types.Root{{1}}}, PublicKey: node.PublicKey}
+	signingRoot := f.core.network.Domains.Preview.GetSigningRoot(types.ComputeRoot(&signed.Preview))
+	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(keyNumber)), signingRoot[:]))
+	f.core.ValidateGossip(types.EdKey{}, gossip.TopicPreview, types.Encode(signed))
+}
+
+func TestPreviewCountsAsImportingForAThirdOfItsSlot(t *testing.T) {
+	f := newStreamingFixture(t, 16_384)
+	f.importInitial(f.Genesis, 1)
+	f.acceptPreview(2, 99)
+	third := f.GetDuration(1) / 3
+	for offset, expected := range map[time.Duration]types.Position{third - time.Millisecond: types.NewSegmentPosition(2, 0, 1), third + time.Millisecond: {}} {
+		f.clock.Set(f.GetSlotStart(2).Add(offset))
+		if actual, _ := f.core.FindImportingPosition(); actual != expected {
+			t.Errorf("SEGMENT-STATUS-1: importing_position=%d at offset=%s, expected %d", actual, offset, expected)
+		}
+	}
 }

@@ -8,12 +8,17 @@ import (
 
 // The ages of SYNC-READY-2 and the wait of SYNC-READY-3, in slots.
 const (
-	maxHeadAgeSlots      = 2
-	maxJustifiedAgeSlots = 4
+	maxHeadAgeSlots     = 2
+	maxFinalityAgeSlots = 1
 	// Peers' horizons count only while the justified slot is within maxHorizonAgeSlots. After an outage, a false one could not be refuted.
 	maxHorizonAgeSlots = 8
 	behindTimeoutSlots = 2
+	// FetchingTimeoutSlots is how long open fetches delay readiness without delivering a certificate.
+	FetchingTimeoutSlots = 2
 )
+
+// ReasonFetching is the reason that starts View.FetchingMs.
+const ReasonFetching = "fetching"
 
 // Decision is the row of SYNC-READY-2 or SYNC-READY-3 that applies.
 type Decision struct {
@@ -74,21 +79,26 @@ func (v *View) decideAfterPass(isBehind bool) Decision {
 		return waitForStake("unusable_heads")
 	case v.isWithin(v.Head.Justified, maxHorizonAgeSlots) && v.holdsWithoutAnyClient(v.isMostReadyStakeFurther):
 		return waitForStake("low_horizon")
-	case v.isWithin(v.Head.Position, maxHeadAgeSlots) && v.isWithin(v.Head.Justified, maxJustifiedAgeSlots):
+	case v.isWithin(v.Head.Position, maxHeadAgeSlots) && v.hasRecentFinality():
 		return becomeReady("certified_head")
 	}
 	return v.decideUncertifiedHead()
 }
 
-// decideUncertifiedHead trusts the statuses of other members, since the head has no recent certificate.
+// hasRecentFinality needs nobody's word. A recent certificate would: a member's nodes that restart together have one.
+func (v *View) hasRecentFinality() bool {
+	return !v.Config.IsOlderThan(max(v.Horizon.GetSlot(), 1), maxFinalityAgeSlots, v.Now)
+}
+
+// decideUncertifiedHead trusts the statuses of other members, since the node has no recent finality proof.
 func (v *View) decideUncertifiedHead() Decision {
-	needsVouching := v.ArePeersConfigured && !v.IsAssumedSynced
+	needsVouching, isRecent := v.ArePeersConfigured && !v.IsAssumedSynced, v.isWithin(v.Head.Position, maxHeadAgeSlots)
 	switch {
-	case v.ArePeersConfigured && !v.IsSettled:
+	case v.ArePeersConfigured && !v.IsSettled && (needsVouching || !isRecent):
 		return keepSyncing("settling")
 	case needsVouching && v.lacksVouchingStake(nil):
 		return waitForStake("too_few_vouch")
-	case v.isWithin(v.Head.Position, maxHeadAgeSlots):
+	case isRecent:
 		return becomeReady("recent_head")
 	case v.MissingCertificate.IsAfter(v.Head.Position) && v.isWithin(v.MissingCertificate, types.MaxCertificateAge):
 		return keepSyncing("missing_certified_block")
@@ -96,8 +106,8 @@ func (v *View) decideUncertifiedHead() Decision {
 		return waitForStake("disputed_vouchers")
 	case !v.HasMarker:
 		return keepSyncing("never_synced")
-	case v.IsFetching:
-		return keepSyncing("fetching")
+	case v.IsFetching && v.FetchingMs < FetchingTimeoutSlots*v.Config.SlotDurationMs:
+		return keepSyncing(ReasonFetching)
 	case v.holdsWithoutAnyClient(func(peers []*Peer) bool { return 3*v.SumStake(peers, v.isDisputing) >= v.getTotalStake() }):
 		return keepSyncing("disputed")
 	}

@@ -69,5 +69,5 @@ type View struct {
 
 	IsBacked, ArePeersConfigured, IsPinEstablished, HasMarker bool
 	IsAssumedSynced, IsSettled, IsFetching, IsInterrupted     bool
-	BehindMs                                                  uint64
+	BehindMs, FetchingMs                                      uint64
 }

@@ -46,6 +46,7 @@ type (
 		IsFetching         bool   `json:"is_fetching"`
 		IsInterrupted      bool   `json:"is_interrupted"`
 		BehindMs           number `json:"behind_ms"`
+		FetchingMs         number `json:"fetching_ms"`
 	}
 )
 
@@ -66,7 +67,7 @@ func (r *reportInput) toReport() *readiness.Report {
 func runReadiness(in *input) (object, error) {
 	view := &readiness.View{
 		Config: &types.Config{GenesisTime: uint64(in.GenesisTime), SlotDurationMs: uint64(in.SlotDurationMs)}, Now: time.UnixMilli(int64(in.NowMs)),
-		IsReady: in.IsReady, Head: in.Head.toRank(), Member: uint64(in.Member), BehindMs: uint64(in.BehindMs),
+		IsReady: in.IsReady, Head: in.Head.toRank(), Member: uint64(in.Member), BehindMs: uint64(in.BehindMs), FetchingMs: uint64(in.FetchingMs),
 		Horizon: in.Horizon.toPosition(), WaitingHorizon: in.WaitingHorizon.toPosition(), MissingCertificate: in.MissingCertificate.toPosition(),
 		IsBacked: in.IsBacked, ArePeersConfigured: in.ArePeersConfigured, IsPinEstablished: in.IsPinEstablished, HasMarker: in.HasMarker,
 		IsAssumedSynced: in.IsAssumedSynced, IsSettled: in.IsSettled, IsFetching: in.IsFetching, IsInterrupted: in.IsInterrupted,

@@ -1,12 +1,14 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
@@ -145,13 +147,43 @@ func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorPosition typ
 	isOverAThird := func(members map[uint64]bool) bool {
 		return committee.SumMemberStakes(members) > committee.GetTotalStake()/3
 	}
-	for _, peer := range archives {
-		if mayLackBlock[peer.Member] && !lacksBlock[peer.Member] && isOverAThird(mayLackBlock) && !isOverAThird(lacksBlock) {
-			lacksBlock[peer.Member] = errors.Is(f.newFetch(f.ctx, peer).checkBlockServed(finalized.Root), wire.ErrUnavailable)
-			mayLackBlock[peer.Member] = lacksBlock[peer.Member]
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var open []*blockQuery
+	finished, isAsked := limits.NewSignal(), map[uint64]bool{}
+	for ctx.Err() == nil && isOverAThird(mayLackBlock) && !isOverAThird(lacksBlock) {
+		// A slow answer delays no other member's request (SYNC-FETCH-3).
+		next := slices.IndexFunc(archives, func(peer wire.PeerStatus) bool { return mayLackBlock[peer.Member] && !isAsked[peer.Member] })
+		if next >= 0 && !slices.ContainsFunc(open, func(query *blockQuery) bool { return query.getTimeUntilSlow() > 0 }) {
+			isAsked[archives[next].Member] = true
+			open = append(open, f.startBlockQuery(ctx, archives[next], finalized.Root, finished))
 		}
+		f.Clock.Wait(finished, f.getSlowTimeout()/4)
+		open = slices.DeleteFunc(open, func(query *blockQuery) bool {
+			isDone := query.isDone.Load()
+			if isDone {
+				lacksBlock[query.peer.Member], mayLackBlock[query.peer.Member] = query.isUnavailable, query.isUnavailable
+			}
+			return isDone
+		})
 	}
 	return isOverAThird(lacksBlock)
+}
+
+// blockQuery asks one peer whether it serves a block. isUnavailable may be read once isDone.
+type blockQuery struct {
+	*fetch
+	isUnavailable bool
+}
+
+func (s *Syncer) startBlockQuery(ctx context.Context, peer wire.PeerStatus, root types.Root, finished limits.Signal) *blockQuery {
+	query := &blockQuery{fetch: s.newFetch(ctx, peer)}
+	s.Host.StartJob(func() {
+		query.isUnavailable = errors.Is(query.checkBlockServed(root), wire.ErrUnavailable)
+		query.isDone.Store(true)
+		finished.Notify()
+	})
+	return query
 }
 
 func (f *fetch) logConflict(cause error) {

@@ -6,8 +6,11 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -94,4 +97,46 @@ func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowArchivePeers never answers member 1.
+type slowArchivePeers struct{ archivePeers }
+
+func (p slowArchivePeers) SendRequest(ctx context.Context, request *wire.Request) error {
+	if request.Peer == (types.EdKey{1}) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return wire.ErrUnavailable
+}
+
+// runningClock is the time of a synctest bubble.
+type runningClock struct {
+	clock.Clock
+	start time.Time
+}
+
+func (c runningClock) Elapsed() time.Duration { return time.Since(c.start) }
+
+func (runningClock) Wait(signal <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-signal:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func TestSlowArchiveDelaysNoOtherMembersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := testchain.New(t, 4, 1)
+		syncer, peer := newSyncerWithServer(network, network.OpenChain(new(memstore.Store), chain.Options{}))
+		peer.status.EarliestSlot = 70
+		syncer.Network, syncer.Host = slowArchivePeers{archivePeers{peer, 3}}, concurrentHost{}
+		syncer.Clock = runningClock{network.Clock, time.Now()}
+		isUnknown := syncer.newFetch(t.Context(), peer.status).isUnknownToOverAThird(syncer.Chain.GetView().Finalized, types.Position{})
+		if elapsed := syncer.Clock.Elapsed(); !isUnknown || elapsed > 2*syncer.getSlowTimeout() {
+			t.Errorf("SYNC-FETCH-3: is_unknown=%t after %s, expected the answer of members 2 and 3 after one slow timeout", isUnknown, elapsed)
+		}
+	})
 }

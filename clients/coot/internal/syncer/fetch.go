@@ -119,8 +119,10 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handle
 		return wire.ErrTimeout
 	}
 	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed() - f.waited)) }
+	stopWaiting := func() { f.waited = f.Clock.Elapsed() - time.Duration(f.progressAt.Swap(processingLocally)) }
 	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, HandleData: func(payload []byte) error {
-		f.waited, f.isFrameRedundant = f.Clock.Elapsed()-time.Duration(f.progressAt.Swap(processingLocally)), false
+		stopWaiting()
+		f.isFrameRedundant = false
 		err := handleData(payload)
 		if !f.isFrameRedundant {
 			f.waited = 0
@@ -134,7 +136,7 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handle
 	startedAt := f.Clock.Elapsed()
 	noteProgress()
 	err := f.Network.SendRequest(ctx, request)
-	f.progressAt.Store(processingLocally)
+	stopWaiting() // The wait for the response's end counts toward the next frame (SYNC-FETCH-3).
 	// A timeout that spans this node's own pause is not the peer's.
 	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.refreshPeriodStart() {
 		f.hasTimedOut = errors.Is(err, wire.ErrTimeout)

@@ -113,17 +113,56 @@ func TestNewPeriodResetsFirstBlockFetch(t *testing.T) {
 	})
 }
 
-func TestFirstFetchDelaysExitWhileItMakesProgress(t *testing.T) {
+func TestOpenFetchDelaysExitByTwoSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSlowFetchFixture(t)
-		slotDuration, timeout := f.network.GetDuration(1), wire.GetRequestTimeout(&f.syncer.Chain.Network.Config, wire.RequestBlocksAfter)
-		for elapsed := 2 * slotDuration; elapsed <= timeout; elapsed += slotDuration {
-			f.assertStateAfter(slotDuration, Syncing)
-		}
-		f.sendFrame(f.head.Encode())
+		slotDuration := f.network.GetDuration(1)
 		f.assertStateAfter(slotDuration, Syncing)
-		f.sendFrame(nil)
-		f.assertStateAfter(slotDuration, Syncing) // The second fetch starts.
-		f.assertStateAfter(f.syncer.getSlowTimeout(), Ready)
+		f.sendFrame(f.head.Encode())
+		f.assertStateAfter(slotDuration-time.Millisecond, Syncing)
+		f.assertStateAfter(time.Millisecond, Ready)
 	})
+}
+
+func TestFetchedCertificateRestartsTheDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFetchFixture(t)
+		slotDuration := f.network.GetDuration(1)
+		f.assertStateAfter(slotDuration, Syncing)
+		f.sendFrame(f.network.ExtendCertified(f.head).Encode())
+		f.assertStateAfter(slotDuration, Syncing)
+		f.assertStateAfter(slotDuration, Syncing)
+		f.assertStateAfter(slotDuration, Ready)
+	})
+}
+
+// lateEndPeer sends its frame at once, and calls beforeEnd before the response ends.
+type lateEndPeer struct {
+	repeatingPeer
+	beforeEnd func()
+}
+
+func (p *lateEndPeer) SendRequest(ctx context.Context, request *wire.Request) error {
+	defer p.beforeEnd()
+	return p.repeatingPeer.SendRequest(ctx, request)
+}
+
+func TestWaitForAFrameRunsOnAcrossResponses(t *testing.T) {
+	network, peer := testchain.New(t, 1, 1), new(lateEndPeer)
+	syncer := newSyncer(network, &peer.repeatingPeer)
+	syncer.Network = peer
+	open, isSlow := syncer.newFetch(t.Context(), peer.status), false
+	peer.beforeEnd = func() {
+		network.Clock.Set(network.Clock.Now().Add(syncer.getSlowTimeout() * 2 / 3))
+		isSlow = open.getTimeUntilSlow() == 0
+	}
+	for _, expected := range []bool{false, true} {
+		_ = open.sendRequest(t.Context(), wire.RequestBlocksAfter, nil, func([]byte) error {
+			open.isFrameRedundant = true
+			return nil
+		})
+		if isSlow != expected {
+			t.Fatalf("SYNC-FETCH-3: is_slow=%t after request_count=%d, expected %t", isSlow, peer.requestCount, expected)
+		}
+	}
 }

@@ -171,6 +171,7 @@ type passSummary struct {
 	periodStart           time.Duration
 	statuses              []wire.PeerStatus
 	isSettled, isFetching bool
+	fetchingTime          time.Duration
 }
 
 // evaluatePass applies SYNC-READY-2, and makes the node ready if that says so.
@@ -190,6 +191,7 @@ func (m *monitor) evaluatePass(summary passSummary) readiness.Decision {
 	isAfterGenesis := m.getClockSlot() >= 0
 	view.IsBacked, view.ArePeersConfigured, view.HasMarker = m.Host.IsBacked(), m.Network.IsConfigured(), m.HasSyncedMarker()
 	view.IsAssumedSynced, view.IsSettled, view.IsFetching = m.isAssumedSynced(), summary.isSettled, summary.isFetching
+	view.FetchingMs = uint64(summary.fetchingTime.Milliseconds())
 	view.IsInterrupted = m.refreshPeriodStart() != summary.periodStart
 	decision := readiness.DecideReadiness(view)
 	if decision.IsReady && isAfterGenesis {

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,6 +25,9 @@ type passState struct {
 	emptyFetchAt map[types.EdKey]time.Duration
 	// firstBlockFetches has each member's first fetch of blocks.
 	firstBlockFetches map[uint64]*fetch
+	// fetchingSince is the first decision with the reason fetching since the head's justified position rose to justified.
+	fetchingSince time.Duration
+	justified     types.Position
 }
 
 type pass struct {
@@ -154,7 +158,7 @@ func (p *passState) recordBlockFetch(started *fetch) {
 	}
 }
 
-// delaysExit reports whether open counts for is_fetching of SYNC-READY-2. REQ-LIMIT-3 ends a first fetch that makes no progress.
+// delaysExit reports whether open counts for is_fetching of SYNC-READY-2.
 func (s *Syncer) delaysExit(open *fetch) bool {
 	return open.hasImportedBlock.Load() || s.passes.firstBlockFetches[open.peer.Member] == open
 }
@@ -194,10 +198,18 @@ func (s *Syncer) finishPass(finished *pass) {
 			passes.recordBlockFetch(open)
 		}
 	}
+	if justified := s.Chain.GetView().Head.Header.JustifiedPosition; justified.IsAfter(passes.justified) {
+		passes.justified, passes.fetchingSince = justified, 0
+	}
+	now := s.Clock.Elapsed()
 	decision := s.evaluatePass(passSummary{
 		periodStart: passes.periodStart, statuses: finished.peers, isSettled: finished.startedAt >= passes.firstStatusAt+s.getDuration(timing.Slot),
-		isFetching: result.hasImported || slices.ContainsFunc(s.fetches, s.delaysExit),
+		isFetching: result.hasImported || slices.ContainsFunc(s.fetches, s.delaysExit), fetchingTime: now - cmp.Or(passes.fetchingSince, now),
 	})
+	if decision.Reason == readiness.ReasonFetching {
+		passes.fetchingSince = cmp.Or(passes.fetchingSince, now)
+		passes.nextPassAt = min(passes.nextPassAt, passes.fetchingSince+s.getDuration(readiness.FetchingTimeoutSlots))
+	}
 	s.Logger.Debug("a sync pass has ended", "is_ready", decision.IsReady, "reason", decision.Reason)
 	if s.lacksStake.Swap(decision.LacksStake) != decision.LacksStake {
 		s.Host.HandleStateChange()

@@ -77,6 +77,8 @@ const (
 	PreviewInterval SlotTimer = 1.0 / 12
 	// PreviewBlockOffset ends the previews' wait for the slot's block.
 	PreviewBlockOffset SlotTimer = 0.5
+	// PreviewImportOffset ends the time in which a preview counts as an importing block (SEGMENT-STATUS-1).
+	PreviewImportOffset SlotTimer = 1.0 / 3
 	// StreamPreviewOffset starts a streaming node's previews, as does StreamSilence without a new head (SEGMENT-PREVIEW-1).
 	StreamPreviewOffset SlotTimer = 11.0 / 12
 	StreamSilence       SlotTimer = 1.0 / 3
