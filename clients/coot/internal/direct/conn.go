@@ -140,7 +140,7 @@ func (e *Endpoint) runHandshake(raw net.Conn, dialled *types.RouteNode) (*Conn, 
 }
 
 func (c *Conn) authenticateKey(dialled *types.RouteNode) error {
-	if err := c.secured.Handshake(); err != nil {
+	if err := c.socket.RunHandshake(c.secured.Handshake); err != nil {
 		return err
 	}
 	negotiated := c.secured.ConnectionState()

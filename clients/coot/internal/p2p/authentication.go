@@ -3,6 +3,7 @@ package p2p
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (n *Network) handleHello(current *remote, payload []byte) error {
 	n.checkCredential(current, own)
 	if wasAuthenticated && current.state == sessionAuthenticated {
 		n.confirmAddress(current) // Two processes with one key are two connections of one peer.
+		go n.router.startGossip(current.id)
 	}
 	return nil
 }
@@ -142,6 +144,7 @@ func (n *Network) admitPeer(current *remote) {
 	current.member = member
 	n.setSessionState(current, sessionAuthenticated)
 	n.Logger.Debug("peer authenticated", "peer", current.key, "client", string(current.hello.Client), "is_outbound", current.isOutbound)
+	go n.router.startGossip(current.id)
 	n.confirmAddress(current)
 	n.cancelAuthenticationTimeouts(current)
 	current.redialTarget = cmp.Or(current.redialTarget, &dialTarget{PeerEntry: current.hello.GetPeerEntry()})
@@ -184,10 +187,22 @@ func (n *Network) dismissExcessPeer(newcomerMember uint64) {
 	}
 	newest := slices.MaxFunc(largest, func(left, right *remote) int { return cmp.Compare(left.connectedAt, right.connectedAt) })
 	newest.isDismissed = true
+	// Dismissed peers share the limit of the unauthenticated connections (NET-TRANSPORT-3).
+	for connection := range newest.sessions {
+		n.unauthenticated.AddFromSource(connection.RemoteMultiaddr().String(), asyncCloser{connection}, newest.source)
+	}
 	time.AfterFunc(dismissalDelay, func() {
 		defer n.lock()()
 		n.closeWithGoodbye(newest, wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("max_peers=%d", limit)))
 	})
+}
+
+// asyncCloser can be closed under the network's lock.
+type asyncCloser struct{ io.Closer }
+
+func (c asyncCloser) Close() error {
+	go c.Closer.Close()
+	return nil
 }
 
 // isAuthenticated reports whether a peer may take part in gossip (NET-SESSION-3).

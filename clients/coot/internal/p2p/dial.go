@@ -206,7 +206,7 @@ func (n *Network) dialPeer(entry *types.PeerEntry) error {
 	if err != nil {
 		return err
 	}
-	n.host.Peerstore().ClearAddrs(id)
+	defer n.host.Peerstore().ClearAddrs(id)
 	n.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
 	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
 	defer cancel()

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -24,11 +25,16 @@ type guardedMuxer struct {
 
 func (m guardedMuxer) NewConn(connection net.Conn, isServer bool, scope network.PeerScope) (network.MuxedConn, error) {
 	scope = windowScope{scope}
-	if !isServer {
-		return m.Multiplexer.NewConn(connection, isServer, scope)
+	if isServer {
+		guarded := &inboundConnection{Conn: connection, PeerScope: scope, peers: m.peers}
+		connection, scope = guarded, guarded
 	}
-	guarded := &inboundConnection{Conn: connection, PeerScope: scope, peers: m.peers}
-	return m.Multiplexer.NewConn(guarded, isServer, guarded)
+	metered := m.peers.buffers.meterConnection(connection, scope.Peer(), isServer)
+	session, err := m.Multiplexer.NewConn(metered, isServer, scope)
+	if err != nil {
+		return nil, errors.Join(err, metered.Close())
+	}
+	return meteredSession{session, metered}, nil
 }
 
 type inboundConnection struct {

@@ -12,17 +12,12 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/libp2p/go-libp2p"
-	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/control"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
-	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
-	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	libp2prate "github.com/libp2p/go-libp2p/x/rate"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -111,12 +106,13 @@ type Options struct {
 type Network struct {
 	Options
 
-	config *types.Config
-	ctx    context.Context
-	stop   context.CancelFunc
-	host   host.Host
-	router *router
-	scores *scoreBoard
+	config  *types.Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	host    host.Host
+	router  *router
+	scores  *scoreBoard
+	buffers *bufferBudget
 
 	serveSlots       chan struct{}
 	responseFrames   frameBudget
@@ -160,25 +156,9 @@ func New(options Options) (*Network, error) {
 	for member := range n.memberServeSlots {
 		n.memberServeSlots[member] = make(chan struct{}, maxServedPerMember)
 	}
-
-	key, err := crypto.UnmarshalEd25519PrivateKey(options.Identity.PrivateKey)
-	if err != nil {
-		return nil, err
-	}
-	muxer := *yamux.DefaultTransport
-	muxer.InitialStreamWindowSize, muxer.MaxStreamWindowSize, muxer.MaxIncomingStreams = initialWindowBytes, streamWindowBytes, maxStreamsPerConnection
-	muxer.MeasureRTTInterval = 10 * time.Minute // It only tunes the growth of windows, and each ping wakes both sides.
-	resources, err := newResourceManager(n.getMaxPeerCount())
-	if err != nil {
-		return nil, err
-	}
-	n.host, err = libp2p.New(
-		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.UserAgent(options.Identity.Client),
-		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()), libp2p.Security(libp2ptls.ID, newRawSocketTLS),
-		libp2p.Muxer(yamux.ID, guardedMuxer{&muxer, n}),
-		libp2p.ResourceManager(resources), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{n}),
-		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
-	)
+	var err error
+	n.buffers = newBufferBudget(n)
+	n.host, err = newMinimalHost(n)
 	if err != nil {
 		return nil, fmt.Errorf("create the libp2p host: %w", err)
 	}

@@ -28,10 +28,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// testNode is a ready node on the loopback interface that accepts all gossip. Its clock stands still, so no part times out.
+// testNode is a ready node on the loopback interface that accepts all gossip but routes. Its clock stands still, so no part times out.
 type testNode struct {
 	network   *Network
 	assembled chan *types.Block
+	// validated has the data of each gossiped message.
+	validated chan string
 }
 
 func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true} }
@@ -64,7 +66,11 @@ func (*testNode) EncodeUnincludedCertificate() []byte                   { return
 func (*testNode) HandleUnincludedCertificate(types.EdKey, []byte) error { return nil }
 func (*testNode) IsWithholding() bool                                   { return false }
 
-func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
+func (n *testNode) ValidateGossip(_ types.EdKey, topic string, data []byte) gossip.Result {
+	if topic == gossip.TopicRoute {
+		return gossip.Result{Verdict: gossip.Ignore}
+	}
+	n.validated <- string(data)
 	return gossip.Result{Verdict: gossip.Accept}
 }
 
@@ -75,7 +81,7 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 
 func startMemberNode(t testing.TB, genesis *testchain.Network, member, keyNumber uint64, bootNodes ...*testNode) *testNode {
 	signed := genesis.SignCredential(types.Credential{Member: member, Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber)}, 1<<32+member)
-	node := &testNode{assembled: make(chan *types.Block, 1)}
+	node := &testNode{assembled: make(chan *types.Block, 1), validated: make(chan string, 16)}
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
 		Chain: genesis.OpenChain(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
 		ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{signed}, nil },

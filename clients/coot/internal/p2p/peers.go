@@ -29,6 +29,8 @@ type remote struct {
 	parts                    *broadcast.Peer
 	// statusSignal is notified after status is set.
 	statusSignal limits.Signal
+	// stateChanged is notified after state is set.
+	stateChanged limits.Broadcast
 
 	state sessionState
 	// member is wire.GetUnverifiedMember(key) until the peer has authenticated.
@@ -77,6 +79,7 @@ func (n *Network) setSessionState(current *remote, next sessionState) {
 	case sessionClosing:
 		close(current.closing)
 	}
+	current.stateChanged.Notify()
 	current.wakeSessions()
 }
 
@@ -126,7 +129,7 @@ func (n *Network) attachConnection(connection network.Conn) *remote {
 		}
 		signal := limits.NewSignal()
 		current.sessions[connection] = signal
-		if current.state.isServed() {
+		if current.state.isServed() && !current.isDismissed {
 			n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
 		}
 
@@ -136,6 +139,7 @@ func (n *Network) attachConnection(connection network.Conn) *remote {
 }
 
 func (n *Network) detachConnection(connection network.Conn) {
+	n.host.Peerstore().RemovePeer(connection.RemotePeer()) // The swarm has stored its key.
 	n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
 	defer n.lock()()
 	current := n.peers[connection.RemotePeer()]

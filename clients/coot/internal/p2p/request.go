@@ -69,7 +69,7 @@ func (n *Network) hasOpenConnection(current *remote) bool {
 }
 
 func (n *Network) openStream(ctx context.Context, current *remote, name protocol.ID, timeout time.Duration) (network.Stream, error) {
-	ctx, cancel := context.WithTimeout(network.WithNoDial(ctx, "the peer is connected"), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return n.host.NewStream(ctx, current.id, name)
 }

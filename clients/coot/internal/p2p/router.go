@@ -12,6 +12,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
@@ -28,6 +29,8 @@ const (
 	abandonedTimeout = 10 * time.Second
 	// maxPeerTopics is above the number of topics of a network.
 	maxPeerTopics = 128
+	// maxIgnoredMessages of a member in one slot enter the seen cache (GOSSIP-6).
+	maxIgnoredMessages = 1024
 )
 
 // router is gossipsub with the settings of GOSSIP-1 and GOSSIP-2.
@@ -38,7 +41,11 @@ type router struct {
 	// topics has every topic of the network, by name. It never changes.
 	topics       map[string]*pubsub.Topic
 	admission    *admission
+	gate         *rpcGate
+	peerEvents   event.Emitter
 	isSubscribed atomic.Bool
+	// ignoredMessages and requestedIDs are limited by GOSSIP-6.
+	ignoredMessages, requestedIDs memberCounters
 
 	mutex  sync.Mutex
 	relays map[string]pubsub.RelayCancelFunc
@@ -50,12 +57,12 @@ func computeMessageID(message *pb.Message) string {
 	digest := sha256.New()
 	digest.Write(append([]byte(message.GetTopic()), 0))
 	digest.Write(message.GetData())
-	return string(digest.Sum(nil)[:20])
+	return string(digest.Sum(nil)[:messageIDBytes])
 }
 
 func newRouter(n *Network) (r *router, err error) {
 	r = &router{
-		network: n, prefix: fmt.Sprintf("/%s%x/", wire.Prefix, n.Identity.Chain.Network.GenesisRoot[:8]), admission: newAdmission(),
+		network: n, prefix: fmt.Sprintf("/%s%x/", wire.Prefix, n.Identity.Chain.Network.GenesisRoot[:8]), admission: newAdmission(), gate: newRPCGate(n),
 		topics: map[string]*pubsub.Topic{}, relays: map[string]pubsub.RelayCancelFunc{},
 	}
 	names := gossip.ListTopics()
@@ -68,12 +75,17 @@ func newRouter(n *Network) (r *router, err error) {
 	parameters.HeartbeatInterval = min(2*time.Second, slot/3)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slot, time.Second), max(slot, time.Second)
 	parameters.GraftFloodThreshold = parameters.PruneBackoff / 2
-	r.pubsub, err = pubsub.NewGossipSub(n.ctx, n.host,
+	parameters.MaxIHaveLength, parameters.MaxIDontWantMessages = maxControlIDs, maxIDontWantRPCs
+	r.peerEvents, err = n.host.EventBus().Emitter(new(event.EvtPeerIdentificationCompleted))
+	if err != nil {
+		return nil, err
+	}
+	r.pubsub, err = pubsub.NewGossipSub(n.ctx, r.gate,
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithGossipSubParams(parameters), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
 		pubsub.WithSeenMessagesTTL(8*slot), pubsub.WithMaxMessageSize(maxMessageBytes), pubsub.WithValidateThrottle(maxUnvalidatedMessages),
-		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength), pubsub.WithValidateWorkers(1),
+		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(maxUnvalidatedMessages), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.WrapLimitSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(fullNames...), maxPeerTopics)),
 		pubsub.WithPeerScore(
 			&pubsub.PeerScoreParams{AppSpecificScore: r.computeScore, AppSpecificWeight: 1,
@@ -98,12 +110,16 @@ func newRouter(n *Network) (r *router, err error) {
 	return r, nil
 }
 
+// startGossip makes gossipsub open its stream to an authenticated peer. It learns of peers only from identify's event.
+func (r *router) startGossip(id peer.ID) {
+	_ = r.peerEvents.Emit(event.EvtPeerIdentificationCompleted{Peer: id, Protocols: []protocol.ID{pubsub.GossipSubID_v12}}) // It is never closed.
+}
+
 func (r *router) getName(message *pb.Message) string {
 	return strings.TrimPrefix(message.GetTopic(), r.prefix)
 }
 
-// computeScore graylists a peer until it is authenticated (NET-SESSION-3). Gossipsub notes a graylisted peer's subscriptions, drops
-// the rest and sends it nothing.
+// computeScore graylists a peer that is no longer authenticated, so that gossipsub sends it nothing (NET-SESSION-3).
 func (r *router) computeScore(id peer.ID) float64 {
 	if r.network.isAuthenticated(id) {
 		return 0
@@ -111,22 +127,25 @@ func (r *router) computeScore(id peer.ID) float64 {
 	return -2
 }
 
-// inspectRPC counts every copy of a block or manifest, and admits messages. It drops an unauthenticated peer's,
+// inspectRPC counts every copy of a block or manifest, and admits messages. It drops those of a peer that is no longer authenticated,
 // because gossipsub has no score for a peer that has refused this node's stream.
 func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
+	defer r.gate.releaseRPC(id, nil)
 	sender, member := r.network.findAuthenticated(id)
 	if sender == nil {
 		rpc.Publish, rpc.Control = nil, nil
 	}
+	r.filterControl(rpc.Control, member)
+	isPastIgnoredLimit := len(rpc.Publish) > 0 && r.ignoredMessages.addCount(member, r.network.getClockSlot(), 0) >= maxIgnoredMessages
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pb.Message) bool {
 		name := r.getName(message)
-		if !r.isSubscribed.Load() || r.topics[name] == nil || name == message.GetTopic() {
+		if !r.isSubscribed.Load() || !r.isKnownTopic(message.GetTopic()) {
 			return true
 		}
 		if name == gossip.TopicBlock || name == gossip.TopicManifest {
 			r.network.Node.CountReceivedBlockBytes(len(message.Data))
 		}
-		isAdmitted := r.admission.admitMessage(message, sender, member, r.network.getElapsed())
+		isAdmitted := !isPastIgnoredLimit && r.admission.admitMessage(message, sender, member, r.network.getElapsed())
 		if !isAdmitted {
 			r.network.Node.CountGossip(name, "dropped")
 		}
@@ -145,6 +164,9 @@ func (r *router) validateMessage(_ context.Context, id peer.ID, message *pubsub.
 	result := r.network.Node.ValidateGossip(key, r.getName(message.Message), message.Data)
 	if result.Verdict == gossip.Reject && reserved.sender != nil {
 		r.network.penalizePeer(reserved.sender, minorPenalty, result.Cause)
+	}
+	if result.Verdict == gossip.Ignore && reserved.sender != nil {
+		r.ignoredMessages.addCount(reserved.member, r.network.getClockSlot(), 1)
 	}
 	return [...]pubsub.ValidationResult{gossip.Accept: pubsub.ValidationAccept,
 		gossip.Ignore: pubsub.ValidationIgnore, gossip.Reject: pubsub.ValidationReject}[result.Verdict]
@@ -204,6 +226,14 @@ func (t tracer) DropRPC(rpc *pubsub.RPC, _ peer.ID) {
 	}
 }
 
+func (t tracer) SendRPC(rpc *pubsub.RPC, id peer.ID) {
+	for _, want := range rpc.GetControl().GetIwant() {
+		if receiver, member := t.network.findAuthenticated(id); receiver != nil {
+			t.requestedIDs.addCount(member, t.network.getClockSlot(), len(want.MessageIDs))
+		}
+	}
+}
+
 func (tracer) OnNewOutboundStream(peer.ID, protocol.ID) {}
 
 func (tracer) OnClosedOutboundStream(peer.ID) {}
@@ -223,8 +253,6 @@ func (tracer) DeliverMessage(*pubsub.Message) {}
 func (tracer) ThrottlePeer(peer.ID) {}
 
 func (tracer) RecvRPC(*pubsub.RPC) {}
-
-func (tracer) SendRPC(*pubsub.RPC, peer.ID) {}
 
 func (tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
 

@@ -29,12 +29,27 @@ type slotCounter struct {
 	count int
 }
 
-func (c *slotCounter) incrementCount(slot int64) int {
+func (c *slotCounter) incrementCount(slot int64) int { return c.addCount(slot, 1) }
+
+func (c *slotCounter) addCount(slot int64, addedCount int) int {
 	if slot != c.slot {
 		*c = slotCounter{slot: slot}
 	}
-	c.count++
+	c.count += addedCount
 	return c.count
+}
+
+// memberCounters counts each member's events in the current slot. It is safe for concurrent use.
+type memberCounters struct {
+	mutex    sync.Mutex
+	counters [types.MaxMembers]slotCounter
+}
+
+// addCount returns the member's count in slot, with addedCount.
+func (c *memberCounters) addCount(member uint64, slot int64, addedCount int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.counters[member].addCount(slot, addedCount)
 }
 
 type score struct {

@@ -54,7 +54,7 @@ func (t *rawSocketTLS) runHandshake(ctx context.Context, connection net.Conn, ex
 	config, remoteKeys := t.identity.ConfigForPeer(expectedID)
 	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
 	secured := newSide(wrapped, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
+	if err := wrapped.RunHandshake(func() error { return secured.HandshakeContext(ctx) }); err != nil {
 		return nil, err
 	}
 	remoteKey := <-remoteKeys // The handshake has verified a certificate, because config allows no resumption.

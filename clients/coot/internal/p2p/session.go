@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -148,11 +149,16 @@ func (n *Network) readSession(stream network.Stream) {
 
 func (r *sessionReader) readFrames(input *bufio.Reader) error {
 	for {
-		kind, payload, err := wire.ReadFrame(input, wire.GetDefaultLimit)
-		if err == nil {
-			err = r.handleFrame(kind, payload)
-		}
+		kind, length, err := wire.ReadFramePrefix(input, wire.GetDefaultLimit)
 		if err != nil {
+			return err
+		}
+		// Anybody can open session streams, so a payload is allocated only as it arrives.
+		payload, err := io.ReadAll(io.LimitReader(input, int64(length)))
+		if len(payload) < length {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		if err := r.handleFrame(kind, payload); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ package rawsocket
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -15,6 +16,20 @@ import (
 type Conn struct {
 	net.Conn
 	raw syscall.RawConn
+	// handshakeBytes is what RunHandshake may still read, or nil.
+	handshakeBytes *int
+}
+
+// maxHandshakeBytes is several times a correct TLS handshake. crypto/tls itself buffers a certificate of 256 KiB.
+const maxHandshakeBytes = 16 << 10
+
+var errLongHandshake = fmt.Errorf("the TLS handshake exceeds %d bytes", maxHandshakeBytes)
+
+// RunHandshake calls handshake, whose reads fail past maxHandshakeBytes (NET-TRANSPORT-3). No other goroutine may read meanwhile.
+func (c *Conn) RunHandshake(handshake func() error) error {
+	c.handshakeBytes = new(maxHandshakeBytes)
+	defer func() { c.handshakeBytes = nil }()
+	return handshake()
 }
 
 // Wrap takes ownership of a TCP connection, and closes it on failure.
@@ -23,10 +38,17 @@ func Wrap(connection net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &Conn{connection, raw}, nil
+	return &Conn{Conn: connection, raw: raw}, nil
 }
 
 func (c *Conn) Read(buffer []byte) (count int, err error) {
+	if remaining := c.handshakeBytes; remaining != nil {
+		if *remaining == 0 {
+			return 0, errLongHandshake
+		}
+		buffer = buffer[:min(len(buffer), *remaining)]
+		defer func() { *remaining -= count }()
+	}
 	waitErr := c.raw.Read(func(descriptor uintptr) bool {
 		count, err = readNonBlocking(descriptor, buffer)
 		return !errors.Is(err, syscall.EAGAIN)
