@@ -1,0 +1,35 @@
+package rawsocket
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+)
+
+func TestOnlyTheHandshakeHasALimit(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, dialErr := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	server, acceptErr := Listener{listener}.Accept()
+	if err := errors.Join(dialErr, acceptErr); err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go func() {
+		_, _ = client.Write(make([]byte, 3*maxHandshakeBytes))
+		_ = client.Close()
+	}()
+	var handshake []byte
+	err = server.(*Conn).RunHandshake(func() (err error) {
+		handshake, err = io.ReadAll(server)
+		return err
+	})
+	rest, _ := io.ReadAll(server)
+	if !errors.Is(err, errLongHandshake) || len(handshake) != maxHandshakeBytes || len(rest) != 2*maxHandshakeBytes {
+		t.Errorf("NET-TRANSPORT-3: error=%v handshake_bytes=%d later_bytes=%d, expected only the handshake to end at %d", err, len(handshake), len(rest), maxHandshakeBytes)
+	}
+}
