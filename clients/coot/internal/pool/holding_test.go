@@ -74,3 +74,50 @@ func TestHaltedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
 		t.Fatalf("FORWARD-3: transfer_count=%d, expected the 2 unfinalized ones", len(actual))
 	}
 }
+
+func TestTransferOfAnotherBranchIsNotPendingInABacklog(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		f := newFixture(t, 200)
+		losing, sender := signMany(f.NewSender(0), 30), f.NewSender(0)
+		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(losing))), losing...)
+		tip := f.importBlock(f.Genesis, 1, sender.SignTransfer(2, 5))
+		if isFinalized {
+			f.finalizeBlock(tip)
+		}
+		backlog := signMany(sender, 40)
+		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(backlog))), backlog...)
+		f.expectSubmission("nonce_conflict pending nonce_conflict pending", losing[25], backlog[24], losing[29], backlog[39])
+	}
+}
+
+func TestSupersededTransfersKeepNoSettledOnes(t *testing.T) {
+	f := newFixture(t, 100)
+	losing, settled := signMany(f.NewSender(0), 4), signMany(f.NewSender(1), 6)
+	f.expectSubmission("pending pending pending pending pending", slices.Concat(losing[:2], settled[:3])...)
+	f.log.Rotate()
+	f.expectSubmission("pending pending pending pending pending", slices.Concat(losing[2:], settled[3:])...)
+	f.finalizeBlock(f.importBlock(f.Genesis, 1, append(settled, f.NewSender(0).SignTransfer(2, 5))...))
+	f.restartNode()
+	var logged []types.SignedTransfer
+	for _, volume := range f.log.ListVolumes() {
+		f.log.Scan(volume, func(entry *pool.LogEntry) bool {
+			logged = append(logged, entry.Signed)
+			return true
+		})
+	}
+	if !slices.Equal(logged, losing[1:]) {
+		t.Errorf("HOLD-2: entry_count=%d, expected only the 3 superseded transfers, in order", len(logged))
+	}
+	f.expectStatuses("rejected/superseded rejected/superseded rejected/superseded", losing[1:]...)
+}
+
+func TestCompactionKeepsASupersededChainInOrder(t *testing.T) {
+	f := newFixture(t, 100)
+	losing, settled := signMany(f.NewSender(0), 3), f.NewSender(1).SignTransfer(2, 1)
+	f.expectSubmission("pending pending pending", losing[0], losing[1], settled)
+	f.log.Rotate()
+	f.expectSubmission("pending pending", losing[2], f.NewSender(2).SignTransfer(1, 1)) // The queued transfer keeps this volume.
+	f.finalizeBlock(f.importBlock(f.Genesis, 1, settled, f.NewSender(0).SignTransfer(2, 5)))
+	f.restartNode()
+	f.expectStatuses("rejected/superseded rejected/superseded", losing[1:]...)
+}

@@ -131,4 +131,5 @@ func (p *Pool) CompactLog() {
 			})
 		}
 	}
+	p.moveIdleEntries()
 }

@@ -83,31 +83,6 @@ func markInvalid(checked []*submission, invalid []int) {
 	}
 }
 
-// findInOverflow returns the hashes of the submissions that are queued on disk only.
-func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
-	isOnDisk := map[types.Root]bool{}
-	for index := range submissions {
-		transfer := &submissions[index].Signed.Transfer
-		if rest := p.queues.overflows[transfer.GetSender()]; rest != nil && transfer.Nonce < rest.tail.nonce && rest.tail.nonce-transfer.Nonce <= uint64(rest.count) {
-			isOnDisk[submissions[index].Hash] = false
-		}
-	}
-	if len(isOnDisk) > 0 {
-		p.isScanningLog.Store(true)
-		defer p.isScanningLog.Store(false)
-		defer p.log.lock()()
-		missingCount := len(isOnDisk)
-		p.log.scanVolumes(orderFromBothEnds(p.log.listUnpassedLocked()), func(entry *LogEntry) bool {
-			if isFound, isSought := isOnDisk[entry.Hash]; isSought && !isFound {
-				isOnDisk[entry.Hash] = true
-				missingCount--
-			}
-			return missingCount > 0
-		})
-	}
-	return isOnDisk
-}
-
 func (p *Pool) acceptBatch(submissions []submission, answers []Answer, submittedAt time.Duration) error {
 	lookups, ids := make([]lookup, len(submissions)), make([]types.TransferID, len(submissions))
 	for index := range submissions {
