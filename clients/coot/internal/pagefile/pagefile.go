@@ -110,15 +110,37 @@ func (w *Writer) Finish() (nextPage int64, err error) {
 	return w.firstPage, err
 }
 
+// File is what a Reader reads.
+type File interface {
+	io.ReaderAt
+	Name() string
+}
+
+// Path is a File that is open only during each read, so that a slow reader holds no descriptor (NET-TRANSPORT-1).
+type Path string
+
+// Name implements File.
+func (p Path) Name() string { return string(p) }
+
+// ReadAt implements File.
+func (p Path) ReadAt(target []byte, offset int64) (int, error) {
+	file, err := os.Open(string(p))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(target, offset)
+}
+
 // Reader reads the payload of a page file. It keeps the last page, and is not safe for concurrent use.
 type Reader struct {
-	file       *os.File
+	file       File
 	cachedPage int64
 	cached     [PayloadBytes]byte
 }
 
 // NewReader does not take ownership of file.
-func NewReader(file *os.File) *Reader { return &Reader{file: file, cachedPage: -1} }
+func NewReader(file File) *Reader { return &Reader{file: file, cachedPage: -1} }
 
 // ReadAt fills target from a payload offset, or returns an error.
 func (r *Reader) ReadAt(target []byte, offset int64) (read int, err error) {

@@ -240,14 +240,9 @@ func openRecord(reader *pagefile.Reader, position Position) (*io.SectionReader, 
 	return io.NewSectionReader(reader, offset+lengthBytes, int64(binary.LittleEndian.Uint32(length[:]))), err
 }
 
-// Read passes the record at a position to use. The error wraps os.ErrNotExist if its volume was deleted.
+// Read passes the record at a position to use. The error wraps os.ErrNotExist if its volume is deleted before a read.
 func (l *Log) Read(position Position, use func(record *io.SectionReader) error) error {
-	file, err := os.Open(l.getPath(position.GetVolume()))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	record, err := openRecord(pagefile.NewReader(file), position)
+	record, err := openRecord(pagefile.NewReader(pagefile.Path(l.getPath(position.GetVolume()))), position)
 	if err != nil {
 		return err
 	}

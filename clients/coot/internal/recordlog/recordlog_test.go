@@ -110,3 +110,30 @@ func TestFirstFailureIsLatched(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingReaderHoldsNoDescriptor(t *testing.T) {
+	countDescriptors := func() int {
+		entries, err := os.ReadDir("/dev/fd")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(entries)
+	}
+	log, err := Open(t.TempDir(), 1<<20, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	position, appendErr := log.Append(make([]byte, 64<<10))
+	expected := countDescriptors()
+	readErr := log.Read(position, func(record *io.SectionReader) error {
+		_, err := io.CopyN(io.Discard, record, 32<<10)
+		if actual := countDescriptors(); actual > expected {
+			t.Errorf("NET-TRANSPORT-1: descriptor_count=%d between two reads, expected %d", actual, expected)
+		}
+		return err
+	})
+	if err := errors.Join(appendErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+}
