@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 
@@ -254,7 +255,10 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 		source = block.view.FinalizedState
 	default:
 		source, err = c.Chain.States.OpenState(block.Entry)
-		if err == nil && source == nil {
+		_, numberErr := parseNumber("id", c.PathValue("id"))
+		if err == nil && source == nil && numberErr == nil && !block.Header.Position.IsAfter(block.view.Finalized.Header.Position) {
+			err = fmt.Errorf("the state at slot=%d: %w", block.Header.Position, chain.ErrHistoryUnavailable)
+		} else if err == nil && source == nil {
 			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Position)
 		}
 	}

@@ -59,3 +59,19 @@ func TestHeadersDuringABackfillAreCompleteOrUnavailable(t *testing.T) {
 		readers.Wait()
 	}
 }
+
+func TestStateThatIsNoLongerKeptIsGone(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	server, tip := newTestServer(t, network), network.Genesis
+	for range 30 {
+		tip = network.ExtendCertified(tip)
+		network.ImportBlocks(server.Chain, tip)
+	}
+	for _, path := range []string{"states/1", "states/1/manifest", "states/1/chunks/0"} {
+		response := httptest.NewRecorder()
+		server.NewHTTPServer().Handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/puddlewick/v1/"+path, nil))
+		if response.Code != http.StatusGone {
+			t.Errorf("path=%s status=%d, expected 410", path, response.Code)
+		}
+	}
+}

@@ -204,12 +204,13 @@ func Open(options Options) (*Chain, error) {
 	view.Head, view.Checkpoint = view.Finalized, c.index.findCheckpoint(view, c.Network.GetEpoch(view.Source.GetSlot()))
 	view.Horizon = c.getHorizon(view.Source, view.Record)
 	tree.publishView(c.index.clone(), view)
-	c.restoreCheckpointSnapshot(view.Checkpoint)
+	c.restoreCheckpointSnapshots(view)
 	finalizedState, _, err := c.States.computeState(c.index, view.Finalized)
 	if err != nil {
 		return nil, fmt.Errorf("restore the finalized state at slot=%d: %w", view.Finalized.Header.Position, err)
 	}
 	view.HeadState, view.FinalizedState = finalizedState, finalizedState
+	c.restoreCheckpointSnapshots(view) // The replay may have discarded a damaged one.
 	c.highestProof.Store(&types.VoteData{Source: types.Justified{Position: view.Source}})
 	c.highestCertified.Store(new(types.VoteData))
 	c.isPinEstablished.Store(options.Pin == nil || c.HasFlag(options.Pin.String()))

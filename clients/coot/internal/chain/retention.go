@@ -76,7 +76,7 @@ func (e *edit) updateRetentionLimit() {
 	if c.options.RetainEpochs == 0 {
 		return
 	}
-	for range min(c.options.RetainEpochs, types.MaxSlot) + 2 {
+	for range min(c.options.RetainEpochs, types.MaxSlot) + 3 {
 		row = c.index.FindNext(row.Key, Descending)
 		if row.Key == nil || row.Key[0] != prefixProgress {
 			return

@@ -40,8 +40,8 @@ func TestClockCorrectionDoesNotShortenRetention(t *testing.T) {
 			}
 			tip = network.ExtendChain(tip, trueSlot, types.BlockBody{})
 			network.ImportBlocks(opened, tip)
-			// Epochs 5, 12, 13 and 14 have finality by slot 120, and the first of them has finalized the stall.
-			for _, step := range []struct{ lastSlot, expectedSlot uint64 }{{112, 0}, {120, 40}, {128, 40}, {136, 96}} {
+			// Epochs 5 and 12 to 15 have finality by slot 128, and the first of them has finalized the stall.
+			for _, step := range []struct{ lastSlot, expectedSlot uint64 }{{120, 0}, {128, 40}, {136, 40}, {144, 96}} {
 				tip = importBlocksUpTo(network, opened, tip, step.lastSlot, true)
 				if view := opened.GetView(); opened.GetRetentionLimit(view) != step.expectedSlot || view.GetEarliestSlot() > step.expectedSlot {
 					t.Fatalf("NODE-STORE-5: limit=%d earliest_slot=%d at slot=%d, expected %d",
@@ -57,7 +57,7 @@ func TestClockCorrectionDoesNotShortenRetention(t *testing.T) {
 
 func TestPruningResumesAfterTheClockWasAhead(t *testing.T) {
 	network := testchain.New(t, 1, 1)
-	opened := network.OpenChain(new(memstore.Store), chain.Options{RetainEpochs: 2})
+	opened := network.OpenChain(new(memstore.Store), chain.Options{RetainEpochs: 1})
 	tip := importBlocksUpTo(network, opened, network.Genesis, 10, true)
 	network.Clock.StepTo(network.GetSlotStart(14_400))
 	tip = importBlocksUpTo(network, opened, tip, 12, true)

@@ -108,9 +108,17 @@ func (e *edit) isHeadSnapshotDue(canonical []SnapshotID) bool {
 	return e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks && e.Head.Header.GetSlot() >= newest.GetSlot()+snapshotIntervalSlots
 }
 
-// restoreCheckpointSnapshot saves the state of the finalized epoch's checkpoint if the previous run stopped before it could.
-func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
-	if _, isStored := c.store.ListSnapshots()[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 {
+// restoreCheckpointSnapshots saves the states of the served checkpoints that the previous run could not save, or that were damaged.
+func (c *Chain) restoreCheckpointSnapshots(view *View) {
+	_, hasLatest := c.store.ListSnapshots()[view.Checkpoint.getSnapshotID()]
+	for _, checkpoint := range c.index.findServedCheckpoints(view) {
+		snapshots := c.store.ListSnapshots()
+		hasBase := checkpoint.Header.GetSlot() <= 2*snapshotIntervalSlots ||
+			slices.ContainsFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool { return id.Height < checkpoint.Header.Height })
+		// The earlier checkpoint alone does not justify a replay of the whole history (NODE-STORE-4).
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; isStored || checkpoint.Header.Height == 0 || hasLatest && !hasBase {
+			continue
+		}
 		if post, _, err := c.States.computeState(c.index, checkpoint); err == nil {
 			c.store.SaveSnapshot(checkpoint.getSnapshotID(), post)
 		}

@@ -65,7 +65,7 @@ func TestRetentionCountsFromFinalization(t *testing.T) {
 	senders := f.newSenders()
 	tip := getLast(f.extendChain(f.Genesis, senders, 40, false, 1))
 	// The stall's blocks become final in slot 42.
-	for _, isKept := range []bool{true, true, true, false} {
+	for _, isKept := range []bool{true, true, true, true, false} {
 		f.store.MaintainFiles()
 		f.restartNode()
 		blockCount := 6

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -158,5 +159,32 @@ func TestDamagedBaseIsReplacedByAWholeSnapshot(t *testing.T) {
 	}()
 	if source, err := f.chain.States.OpenSnapshot(older); err == nil {
 		_ = state.WriteSSZ(io.Discard, source)
+	}
+}
+
+func TestRestartRestoresBothServedCheckpoints(t *testing.T) {
+	for name, damage := range map[string]func(t *testing.T, paths []string){
+		"latest is damaged": func(t *testing.T, paths []string) { damageFile(t, paths[1], flipByte(100)) },
+		"both are damaged": func(t *testing.T, paths []string) {
+			damageFile(t, paths[0], flipByte(100))
+			damageFile(t, paths[1], flipByte(100))
+		},
+		"neither was written": func(t *testing.T, paths []string) {
+			mustSucceed(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+			f.extendChain(f.Genesis, f.newSenders(), 20, true, 1)
+			f.store.SyncSnapshots()
+			var paths []string
+			for _, checkpoint := range f.chain.Tree.GetServedCheckpoints() {
+				paths = append(paths, snapshotFile{id: chain.SnapshotID{Height: checkpoint.Header.Height, BlockRoot: checkpoint.Root}}.getPath(f.store.directory))
+			}
+			f.closeStore()
+			damage(t, paths)
+			f.openStore()
+			f.expectServedCheckpoints()
+		})
 	}
 }

@@ -172,7 +172,7 @@ func TestStallKeepsFewSnapshots(t *testing.T) {
 }
 
 func TestRetentionPrunesOldHistory(t *testing.T) {
-	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 1})
 	senders := f.newSenders()
 	blocks := f.extendChain(f.Genesis, senders, 38, true, 1)
 	f.store.MaintainFiles()

@@ -139,7 +139,7 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 		"regular certificates from slot 45": {nil, 0, 80, 96},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, disk, options := testchain.New(t, 1, 1), new(memstore.Store), chain.Options{RetainEpochs: 2}
+			network, disk, options := testchain.New(t, 1, 1), new(memstore.Store), chain.Options{RetainEpochs: 1}
 			server := network.OpenChain(new(memstore.Store), options)
 			tip := extendChain(network, server, network.Genesis, 44)[43]
 			for _, slot := range test.stallSlots {
