@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/roundtrip"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -132,11 +133,17 @@ func TestBlockAboveThePushFrameLimitIsNotPushed(t *testing.T) {
 	}
 }
 
-// acceptPreview delivers a route of the slot's proposer whose first node has keyNumber, and a preview of that node.
-func (f *streamingFixture) acceptPreview(slot, keyNumber uint64) {
+// acceptRoute delivers a route of the slot's proposer whose only node has keyNumber.
+func (f *streamingFixture) acceptRoute(slot, keyNumber uint64) *types.Route {
 	node := types.RouteNode{PublicKey: testchain.GetPublicKey(keyNumber), DirectAddress: []byte("192.0.2.1:1")}
 	route := f.SignRoute(types.Route{Slot: slot, GroupID: f.core.chain.GetHeadSchedule().GetProposer(slot).GroupID, Nodes: []types.RouteNode{node}})
 	f.core.ValidateGossip(types.EdKey{}, gossip.TopicRoute, types.Encode(route))
+	return &route.Route
+}
+
+// acceptPreview delivers a preview of the node with keyNumber, and the route that it needs.
+func (f *streamingFixture) acceptPreview(slot, keyNumber uint64) {
+	node := f.acceptRoute(slot, keyNumber).Nodes[0]
 	signed := &types.SignedPreview{Preview: types.Preview{Slot: slot, PartRoots: []types.Root{{1}}}, PublicKey: node.PublicKey}
 	signingRoot := f.core.network.Domains.Preview.GetSigningRoot(types.ComputeRoot(&signed.Preview))
 	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(keyNumber)), signingRoot[:]))
@@ -152,6 +159,33 @@ func TestPreviewCountsAsImportingForAThirdOfItsSlot(t *testing.T) {
 		f.clock.Set(f.GetSlotStart(2).Add(offset))
 		if actual, _ := f.core.FindImportingPosition(); actual != expected {
 			t.Errorf("SEGMENT-STATUS-1: importing_position=%d at offset=%s, expected %d", actual, offset, expected)
+		}
+	}
+}
+
+func TestNoPreviewFollowsTwoSlotsWithoutABlock(t *testing.T) {
+	for clockSlot, expectedCount := range map[uint64]int{2: 1, 3: 0} {
+		f := newStreamingFixture(t, 16_384)
+		f.importInitial(f.Genesis, 1)
+		offset := f.GetDuration(0.95)
+		f.clock.Set(f.GetSlotStart(int64(clockSlot)).Add(offset))
+		f.attachSigner(f.acceptRoute(clockSlot+1, 1).GroupID)
+		f.submitTransfers(signTransfers(f.NewSender(0), minPreviewParts*types.PartTransfers))
+		f.core.proposer.publishPreview(clockSlot+1, offset)
+		if f.publishedCount != expectedCount {
+			t.Errorf("PART-PREVIEW-1: published_count=%d at clock_slot=%d with head_slot=1, expected %d", f.publishedCount, clockSlot, expectedCount)
+		}
+	}
+}
+
+func TestProbeThatSpansAnOutageStartsNoRepair(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.defersJobs = true
+	for timeout, expectedCount := range map[time.Duration]int{f.GetDuration(1): 1, f.GetDuration(1) + 1: 0} {
+		f.deferredJobs = nil
+		f.core.startRepair(&roundtrip.Repair{DueAt: timeout, EndsAt: 2 * timeout})
+		if len(f.deferredJobs) != expectedCount {
+			t.Errorf("SEGMENT-PROBE-1: job_count=%d with timeout=%s, expected %d", len(f.deferredJobs), timeout, expectedCount)
 		}
 	}
 }

@@ -140,3 +140,37 @@ func TestSlowArchiveDelaysNoOtherMembersAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowDownloadEndsOnlyForAnOutdatedAnchor(t *testing.T) {
+	for laterBlockCount, isOutdated := range map[int]bool{8: false, 16: true} {
+		synctest.Test(t, func(t *testing.T) {
+			network := testchain.New(t, 4, 1)
+			server := network.OpenChain(new(memstore.Store), chain.Options{})
+			tip := extendChain(network, server, network.Genesis, 10)[9]
+			anchor, err := server.GetAnchor()
+			if err != nil {
+				t.Fatal(err)
+			}
+			extendChain(network, server, tip, laterBlockCount)
+			syncer, peer := newSyncerWithServer(network, server)
+			syncer.Network, syncer.Host = chunklessPeers{slowArchivePeers{archivePeers{peer, 1}}}, concurrentHost{}
+			syncer.Clock = runningClock{network.Clock, time.Now()}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err = syncer.downloadCheckpoint(ctx, &checkpointSync{anchor: anchor, chunks: syncer.Chunks})
+			if errors.Is(err, context.DeadlineExceeded) == isOutdated {
+				t.Errorf("SYNC-FETCH-3: error=%v with is_outdated=%t", err, isOutdated)
+			}
+		})
+	}
+}
+
+// chunklessPeers has member 0 serve its anchor besides.
+type chunklessPeers struct{ slowArchivePeers }
+
+func (p chunklessPeers) SendRequest(ctx context.Context, request *wire.Request) error {
+	if request.Kind == wire.RequestAnchor {
+		return p.archivePeers.SendRequest(ctx, request)
+	}
+	return p.slowArchivePeers.SendRequest(ctx, request)
+}

@@ -25,6 +25,9 @@ type download struct {
 	finished  limits.Signal
 	requests  []*itemRequest
 	hasFailed map[types.EdKey]bool
+	// isAskedForAnchor has the members that were asked whether target is outdated.
+	isAskedForAnchor map[uint64]bool
+	isOutdated       atomic.Bool
 
 	storeMutex sync.Mutex
 	isStored   []atomic.Bool
@@ -36,13 +39,14 @@ type itemRequest struct {
 	indices []uint64
 }
 
-// downloadCheckpoint stores all chunks and returns the anchor block. It gives up when every peer has failed once.
+// downloadCheckpoint stores all chunks and returns the anchor block. It gives up when every peer has failed once,
+// or when only slow ones serve a checkpoint that correct peers have deleted.
 func (s *Syncer) downloadCheckpoint(ctx context.Context, target *checkpointSync) (*types.Block, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunkCount := state.CountManifestChunks(target.GetManifest())
 	d := &download{Syncer: s, target: target, chunkCount: chunkCount, finished: limits.NewSignal(),
-		hasFailed: map[types.EdKey]bool{}, isStored: make([]atomic.Bool, chunkCount+1)}
+		hasFailed: map[types.EdKey]bool{}, isAskedForAnchor: map[uint64]bool{}, isStored: make([]atomic.Bool, chunkCount+1)}
 	for index := range chunkCount {
 		_, err := target.AppendChunk(nil, index)
 		d.isStored[index].Store(err == nil)
@@ -57,8 +61,11 @@ func (s *Syncer) downloadCheckpoint(ctx context.Context, target *checkpointSync)
 		if len(unassigned) > 0 && activeCount < s.ChunkRequestCount && d.startRequest(ctx, unassigned) {
 			continue
 		}
-		if len(d.requests) == 0 {
+		if len(d.requests) == 0 || activeCount == 0 && d.isOutdated.Load() {
 			return nil, fmt.Errorf("no peer serves %d of the checkpoint's %d items", missingCount, len(d.isStored))
+		}
+		if activeCount == 0 {
+			d.checkForLaterAnchor(ctx)
 		}
 		s.Clock.Wait(d.finished, s.getSlowTimeout()/4)
 	}
@@ -136,13 +143,39 @@ func (d *download) startRequest(ctx context.Context, unassigned []uint64) bool {
 	if request.indices[0] != uint64(d.chunkCount) {
 		request.indices, fetchItems = unassigned[:min(len(unassigned), maxChunksPerRequest, d.chunkCount/(2*d.ChunkRequestCount)+1)], d.fetchChunks
 	}
+	d.runRequest(request, fetchItems)
+	return true
+}
+
+// checkForLaterAnchor asks a peer that lacks the checkpoint for its own. A server keeps two (REQ-CHUNKS-2),
+// so a member that offers an older one would be its only source, and could make the download as slow as it likes.
+func (d *download) checkForLaterAnchor(ctx context.Context) {
+	isLater := func(source types.Position) bool {
+		return d.Chain.Network.GetEpoch(source.GetSlot()) >= d.Chain.Network.GetEpoch(d.target.anchor.Record.Proof.Data.Source.Position.GetSlot())+2
+	}
+	for _, slow := range d.requests {
+		d.reputation.markMember(slow.peer.Member, markSlow)
+	}
+	for _, peer := range d.listPeers() {
+		if d.hasFailed[peer.Key] && !d.isAskedForAnchor[peer.Member] && isLater(peer.FinalizedHorizon) {
+			d.isAskedForAnchor[peer.Member] = true
+			d.runRequest(&itemRequest{fetch: d.newFetch(ctx, peer)}, func(request *itemRequest) {
+				if anchor, err := request.fetchAnchor(); err == nil && isLater(anchor.Record.Proof.Data.Source.Position) {
+					d.isOutdated.Store(true)
+				}
+			})
+			return
+		}
+	}
+}
+
+func (d *download) runRequest(request *itemRequest, fetchItems func(*itemRequest)) {
 	d.requests = append(d.requests, request)
 	d.Host.StartJob(func() {
 		fetchItems(request)
 		request.isDone.Store(true)
 		d.finished.Notify()
 	})
-	return true
 }
 
 func (d *download) fetchBlock(request *itemRequest) {
