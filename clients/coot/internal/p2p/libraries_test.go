@@ -105,7 +105,8 @@ func TestControlMessagesAreBounded(t *testing.T) {
 		Prune: []*pb.ControlPrune{{TopicID: topic, Peers: []*pb.PeerInfo{{PeerID: []byte("other")}}, Backoff: new(uint64(1 << 32))}},
 	}
 	_ = server.network.router.inspectRPC(client.network.host.ID(), &pubsub.RPC{RPC: pb.RPC{Control: control}})
-	actual := []int{len(control.Ihave[0].MessageIDs), len(control.Iwant[1].MessageIDs), len(control.Graft), len(control.Prune[0].Peers), int(control.Prune[0].GetBackoff())}
+	actual := []int{len(control.Ihave[0].MessageIDs), len(control.Iwant[1].MessageIDs), len(control.Graft),
+		len(control.Prune[0].Peers), int(control.Prune[0].GetBackoff())}
 	if expected := []int{1, 24, 1, 0, 60}; !slices.Equal(actual, expected) {
 		t.Errorf("GOSSIP-6: IHAVE ids, further IWANT ids, GRAFTs, PRUNE's peers and its backoff=%v, expected %v", actual, expected)
 	}

@@ -30,6 +30,7 @@ func TestOnlyTheHandshakeHasALimit(t *testing.T) {
 	})
 	rest, _ := io.ReadAll(server)
 	if !errors.Is(err, errLongHandshake) || len(handshake) != maxHandshakeBytes || len(rest) != 2*maxHandshakeBytes {
-		t.Errorf("NET-TRANSPORT-3: error=%v handshake_bytes=%d later_bytes=%d, expected only the handshake to end at %d", err, len(handshake), len(rest), maxHandshakeBytes)
+		t.Errorf("NET-TRANSPORT-3: error=%v handshake_bytes=%d later_bytes=%d, expected only the handshake to end at %d",
+			err, len(handshake), len(rest), maxHandshakeBytes)
 	}
 }
