@@ -14,3 +14,11 @@ func (c *SlotCounter) Increment(slot int64) int {
 	c.count++
 	return c.count
 }
+
+// GetCount returns the number of events in slot.
+func (c *SlotCounter) GetCount(slot int64) int {
+	if c.slot != slot {
+		return 0
+	}
+	return c.count
+}

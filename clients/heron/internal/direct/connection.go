@@ -25,7 +25,7 @@ const (
 type connection struct {
 	server     *Server
 	socket     *socket.QueuedConn
-	stream     *tls.Conn
+	stream     *socket.TLSConn
 	isOutbound bool
 	// sentPeriod is the collector period in a dialler's first LinkState, and otherwise 0.
 	sentPeriod uint64
@@ -63,7 +63,7 @@ type frameHeader struct {
 
 func (s *Server) newConnection(tcp net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn) *connection {
 	c := &connection{server: s, socket: socket.NewQueuedConn(tcp.(*net.TCPConn))}
-	c.stream = newStream(c.socket, s.tlsConfig)
+	c.stream = socket.NewTLSConn(c.socket, s.tlsConfig, newStream)
 	return c
 }
 

@@ -35,6 +35,7 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	n.checkCredential(s)
 	if wasAuthenticated && s.getInfo().trust == trustAuthenticated { // A further connection may come from another process.
 		n.recordEntry(s, entry)
+		n.host.startGossip(ToPeerID(s.key))
 	}
 }
 
@@ -46,6 +47,7 @@ func (n *Network) refuseSession(s *session, cause error) {
 
 // checkCredential sets a peer's trust from its credential and the head state.
 func (n *Network) checkCredential(s *session) {
+	defer n.updateTransportAccount(s)
 	s.mutex.Lock()
 	isSyncing := n.Core.Sync.RefreshState().RunsPasses() // A probe changes the state before it takes s.mutex to keep its peer.
 	if s.credential == nil || s.info.trust == trustClosing {
@@ -95,10 +97,19 @@ func (n *Network) checkCredential(s *session) {
 	}
 }
 
+func (n *Network) updateTransportAccount(s *session) {
+	if info := s.getInfo(); info.trust.isServed() {
+		n.transportBudget.setAccount(s.key, info.member)
+	} else if info.trust == trustUnverified {
+		n.transportBudget.setAccount(s.key, unverifiedAccount)
+	}
+}
+
 // admitPeer starts to serve a newly authenticated peer.
 func (n *Network) admitPeer(s *session, entry wire.PeerEntry) {
 	n.dismissExcessPeer(entry.Member)
 	n.recordEntry(s, entry)
+	n.host.startGossip(ToPeerID(s.key))
 	s.requestStatus()
 	n.peersChanged.Notify()
 }
@@ -128,6 +139,9 @@ func (n *Network) dismissExcessPeer(newMember uint64) {
 		dismissed.mutex.Lock()
 		dismissed.info.isDismissed = true
 		dismissed.mutex.Unlock()
+		for _, connection := range n.host.Network().ConnsToPeer(ToPeerID(dismissed.key)) { // They count toward that limit (NET-TRANSPORT-3).
+			n.pending.Add(connection.RemoteMultiaddr().String(), getSource(connection), connection)
+		}
 		time.AfterFunc(dismissalDelay, func() { n.sendGoodbye(dismissed, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
 	}
 }

@@ -125,7 +125,7 @@ func (d *dialer) connectPeer(ctx context.Context, entry *wire.PeerEntry) (*sessi
 	if bootNode := d.findBootNode(entry.PublicKey); bootNode != nil {
 		addresses = append(addresses, string(bootNode.PeerAddress))
 	}
-	d.host.Peerstore().ClearAddrs(id)
+	defer d.host.Peerstore().ClearAddrs(id)
 	for _, text := range addresses {
 		if address, err := ToMultiaddr(text); err == nil { // Without any address, the dial reports that.
 			d.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)

@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/digest"
@@ -29,6 +30,8 @@ import (
 const (
 	gossipQueueLength     = 1024
 	maxGossipMessageBytes = 2 << 20
+	// validationQueueLength holds the full quotas of 32 members.
+	validationQueueLength = 32 * maxUnvalidatedMessages
 	// maxDelayedMessages bounds the messages that wait for an import.
 	maxDelayedMessages = 256
 	// importDelay lets the node forward or announce a block before its import takes the CPU.
@@ -45,6 +48,9 @@ type gossipRouter struct {
 
 	delayed chan struct{}
 	quota   *validationQuota
+	// rpcBudgets limits the RPCs that each member's streams have begun to read (GOSSIP-6).
+	rpcBudgets [types.MaxMembers]*semaphore.Weighted
+	maxBackoff time.Duration
 	// isJoined, by topic id, belongs to the event loop of gossipsub, which calls filterMessages, Join and Leave.
 	isJoined          map[string]bool
 	subscriptionCount atomic.Int64
@@ -62,7 +68,9 @@ type gatedHost struct {
 func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
 	h.Host.SetStreamHandler(id, func(stream network.Stream) {
 		if s := h.router.getSession(stream.Conn()); h.router.waitForAuthentication(s) {
-			handler(stream)
+			limited := newGossipStream(stream, s, h.router.rpcBudgets[s.getInfo().member])
+			defer limited.releaseRPC()
+			handler(limited)
 		} else {
 			_ = stream.Reset()
 		}
@@ -79,7 +87,7 @@ func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
 	parameters.HeartbeatInterval = min(2*time.Second, slotDuration/3)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slotDuration, time.Second), max(slotDuration, time.Second)
-	parameters.Connectors = 1
+	parameters.Connectors, parameters.MaxIHaveLength = 1, maxAnnouncedIDs
 	// A message is announced in one heartbeat instead of three, which still reaches D_lazy peers outside the mesh.
 	parameters.HistoryGossip = 1
 	return parameters
@@ -89,7 +97,11 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 	config, genesisRoot := n.Core.Config, n.Core.Chain.Rules.GenesisRoot
 	g := &gossipRouter{
 		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/%s%x/", wire.Namespace, genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
-		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{}, quota: newValidationQuota(), isJoined: map[string]bool{},
+		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{}, isJoined: map[string]bool{},
+		quota: newValidationQuota(n.Core.Chain.GetClockSlot), maxBackoff: max(config.Slots(8), time.Minute),
+	}
+	for member := range g.rpcBudgets {
+		g.rpcBudgets[member] = semaphore.NewWeighted(maxMemberRPCBytes)
 	}
 	for _, name := range gossip.ListTopics() {
 		g.topicIDs = append(g.topicIDs, g.topicPrefix+name)
@@ -100,9 +112,10 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(formatMessageID),
 		pubsub.WithGossipSubParams(getGossipParameters(config.Slots(1))), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(maxGossipMessageBytes),
-		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
+		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
+		pubsub.WithValidateQueueSize(validationQueueLength), pubsub.WithValidateThrottle(validationQueueLength),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)),
-		pubsub.WithDefaultValidator(g.validateMessage, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
+		pubsub.WithDefaultValidator(g.validateMessage, pubsub.WithValidatorConcurrency(validationQueueLength)),
 		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool {
 			_, isGossipPeer := g.findGossipMember(id)
 			return isGossipPeer
@@ -148,8 +161,13 @@ func (n *Network) Publish(topic string, data []byte) {
 	}
 }
 
-// filterMessages implements GOSSIP-5. It runs before the seen cache, so that another peer's copy still counts.
+// filterMessages implements GOSSIP-5 and GOSSIP-6. It runs before the seen cache, so that another peer's copy still counts.
 func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
+	key, _ := toNodeKey(id)
+	if s := g.findSession(key); s != nil {
+		wakeWriter(s.rpcHandled)
+	}
+	filterControl(rpc.Control, len(g.topicIDs), g.maxBackoff)
 	member, isGossipPeer := g.findGossipMember(id)
 	received := rpc.Publish
 	rpc.Publish = nil
@@ -191,7 +209,7 @@ func (g *gossipRouter) validateMessage(_ context.Context, id peer.ID, received *
 		return pubsub.ValidationReject
 	case err != nil:
 		g.Metrics.CountGossip(topic, metrics.ResultIgnore)
-
+		g.quota.countIgnored(received.Message)
 		return pubsub.ValidationIgnore
 	case topic == gossip.TopicBlock && g.Core.Chain.IsMissing(message.Block.Root) && !g.Core.Chain.Queue.Contains(message.Block.Root):
 		g.scheduleImport(message.Block)

@@ -24,8 +24,8 @@ func TestMessageIDDelimitsTheTopic(t *testing.T) {
 // GOSSIP-5: a message counts while it is in gossipsub's queue, before its validator starts.
 func TestQueuedMessagesCountTowardTheMembersLimit(t *testing.T) {
 	sessions := map[types.EdKey]*session{{}: {info: sessionInfo{trust: trustAuthenticated}}}
-	g := &gossipRouter{Network: &Network{Options: Options{Metrics: metrics.New()}, sessions: sessions}, quota: newValidationQuota(),
-		isJoined: map[string]bool{}}
+	g := &gossipRouter{Network: &Network{Options: Options{Metrics: metrics.New()}, sessions: sessions},
+		quota: newValidationQuota(func() int64 { return 0 }), isJoined: map[string]bool{}}
 	receiveMessage := func(expectedCount int) *pubsub.Message {
 		t.Helper()
 		message, rpc := &pubsubpb.Message{Topic: new("block"), Data: make([]byte, maxUnvalidatedBytes/2)}, new(pubsub.RPC)

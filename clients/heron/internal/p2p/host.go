@@ -9,11 +9,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/control"
 	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/sec"
-	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
@@ -41,7 +39,7 @@ const (
 
 // newHost assembles libp2p from its parts, which leaves the other transports, the relay and the
 // resource manager's limits for each IP address out of the program (NET-TRANSPORT-1).
-func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, error) {
+func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (*minimalHost, error) {
 	key, err := crypto.UnmarshalEd25519PrivateKey(nodeKey)
 	if err != nil {
 		return nil, err
@@ -58,9 +56,9 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 		return nil, err
 	}
 	multiplexer := *yamux.DefaultTransport
-	multiplexer.MaxIncomingStreams, multiplexer.MaxStreamWindowSize = maxStreamsPerConnection, maxStreamWindowBytes
+	multiplexer.MaxStreamWindowSize = maxStreamWindowBytes
 	multiplexer.InitialStreamWindowSize, multiplexer.MeasureRTTInterval = initialStreamWindowBytes, roundTripInterval
-	multiplexers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: &multiplexer}}
+	multiplexers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: meteredMultiplexer{&multiplexer, gate.transportBudget}}}
 	security, err := newSecurity(key, id)
 	if err != nil {
 		return nil, err
@@ -82,12 +80,7 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	if err != nil {
 		return nil, err
 	}
-	basicHost, err := basichost.NewHost(connections, &basichost.HostOpts{EventBus: bus, UserAgent: client, DisableSignedPeerRecord: true})
-	if err != nil {
-		return nil, err
-	}
-	basicHost.Start()
-	return basicHost, nil
+	return newMinimalHost(connections, bus, client)
 }
 
 // gater refuses banned keys, keys that are not Ed25519 and forbidden addresses, and bounds the handshakes.

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multiaddr"
 
@@ -56,14 +55,15 @@ type Options struct {
 type Network struct {
 	Options
 
-	host    host.Host
-	pending *socket.PendingTable
-	dialer  dialer
-	scores  scoreTable
-	probes  *probeTable
-	server  requestServer
-	gossip  *gossipRouter
-	parts   partScheduler
+	host            *minimalHost
+	transportBudget *transportBudget
+	pending         *socket.PendingTable
+	dialer          dialer
+	scores          scoreTable
+	probes          *probeTable
+	server          requestServer
+	gossip          *gossipRouter
+	parts           partScheduler
 	// recoveredKey is the latest node to which a link has opened after a failure, until discovery takes it.
 	recoveredKey atomic.Pointer[types.EdKey]
 	// peersChanged follows a change of the sessions or the end of a dial.
@@ -79,7 +79,7 @@ type Network struct {
 
 // New prepares the peer port.
 func New(options Options) (*Network, error) {
-	n := &Network{Options: options, sessions: map[types.EdKey]*session{}, pending: socket.NewPendingTable()}
+	n := &Network{Options: options, sessions: map[types.EdKey]*session{}, pending: socket.NewPendingTable(), transportBudget: newTransportBudget()}
 	n.dialer = dialer{Network: n, dialing: map[types.EdKey]dialRequest{}, delays: map[types.EdKey]dialDelay{}}
 	n.scores = scoreTable{slotDuration: n.Core.Config.Slots(1), entries: map[types.EdKey]*score{}}
 	n.probes = newProbeTable()
@@ -186,7 +186,7 @@ func (n *Network) GetUsage() []bounded.Usage {
 		bounded.NewUsage("waiting_streams", int(n.waitingStreamCount.Load()), maxWaitingStreams, initialStreamWindowBytes),
 		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), wire.ChunkFrameLimit+throttleBytes),
 		n.pending.GetUsage("peer_handshakes", (maxSessionStreams+1)*wire.DefaultFrameLimit),
-		n.gossip.quota.getUsage(memberCount), n.scores.getUsage(), n.dialer.getUsage(),
+		n.gossip.quota.getUsage(memberCount), n.transportBudget.getUsage(memberCount), n.scores.getUsage(), n.dialer.getUsage(),
 	}
 }
 

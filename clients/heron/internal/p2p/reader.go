@@ -34,7 +34,7 @@ func (n *Network) readSession(stream network.Stream) {
 			defer s.addReader(-1)
 			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
 				n.handleHello(s, hello)
-				if s.getInfo().trust.isServed() || n.probes.isKept(s) {
+				if info := s.getInfo(); info.trust.isServed() && !info.isDismissed || n.probes.isKept(s) {
 					n.pending.Remove(stream.Conn().RemoteMultiaddr().String())
 				}
 				return nil

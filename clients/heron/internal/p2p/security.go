@@ -49,7 +49,7 @@ func (s security) runHandshake(ctx context.Context, connection net.Conn, expecte
 	newStream func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := s.identity.ConfigForPeer(expectedPeer)
 	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
-	secured := &securedConnection{Conn: newStream(socket.UseRawCalls(connection), config), localPeer: s.localPeer}
+	secured := &securedConnection{TLSConn: socket.NewTLSConn(socket.UseRawCalls(connection), config, newStream), localPeer: s.localPeer}
 	err := secured.HandshakeContext(ctx)
 	if err == nil {
 		// Both sides need a certificate and no session is resumed, so a handshake that succeeds has verified a key.
@@ -64,7 +64,7 @@ func (s security) runHandshake(ctx context.Context, connection net.Conn, expecte
 }
 
 type securedConnection struct {
-	*tls.Conn
+	*socket.TLSConn
 	localPeer, remotePeer peer.ID
 	remoteKey             crypto.PubKey
 }

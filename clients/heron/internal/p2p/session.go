@@ -87,6 +87,8 @@ type session struct {
 	framesDue, partsDue chan struct{}
 	partWriter          sync.Once
 	isStatusDue         atomic.Bool
+	// rpcHandled tells the peer's gossipStream that gossipsub has taken its RPC.
+	rpcHandled chan struct{}
 	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
 	requests, queuedResponses, activeResponses chan struct{}
 	waitingStreamCount, sessionStreamCount     atomic.Int64
@@ -159,7 +161,7 @@ func (n *Network) getSession(connection network.Conn) *session {
 	if s == nil {
 		s = &session{
 			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), hasHello: make(chan struct{}),
-			framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
+			framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1), rpcHandled: make(chan struct{}, 1),
 			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer),
 			queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
@@ -198,6 +200,9 @@ func (n *Network) dropIfDisconnected(id peer.ID) {
 		s.helloTimer.Stop()
 		n.markClosing(s)
 		n.peersChanged.Notify()
+	}
+	if n.sessions[key] == nil && id != n.host.ID() { // The swarm stores the key of every connection.
+		n.host.Peerstore().RemovePeer(id)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 func (n *Network) openStream(ctx context.Context, key types.EdKey, id protocol.ID, timeout time.Duration) (network.Stream, error) {
-	ctx, cancel := context.WithTimeout(network.WithNoDial(ctx, "discovery dials"), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return n.host.NewStream(ctx, ToPeerID(key), id)
 }

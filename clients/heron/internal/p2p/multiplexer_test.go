@@ -1,0 +1,85 @@
+package p2p
+
+import (
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/sec"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+type pipeConnection struct {
+	sec.SecureConn
+	pipe net.Conn
+	key  types.EdKey
+}
+
+func (c pipeConnection) Read(output []byte) (int, error)  { return c.pipe.Read(output) }
+func (c pipeConnection) Write(data []byte) (int, error)   { return c.pipe.Write(data) }
+func (c pipeConnection) Close() error                     { return c.pipe.Close() }
+func (c pipeConnection) SetWriteDeadline(time.Time) error { return nil }
+func (c pipeConnection) RemotePeer() peer.ID              { return ToPeerID(c.key) }
+func (pipeConnection) RemoteAddr() net.Addr               { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+// NET-TRANSPORT-3: nobody reads the streams of a flood, and each holds a window of 256 KiB.
+func TestUnreadStreamsCloseOnlyTheLargestConnectionOfTheirAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, window := newTransportBudget(), make([]byte, 255<<10)
+		connect := func(key byte) (remote, local network.MuxedConn) {
+			remoteEnd, localEnd := net.Pipe()
+			local, err := meteredMultiplexer{yamux.DefaultTransport, budget}.NewConn(pipeConnection{pipe: localEnd, key: types.EdKey{key}}, true, nil)
+			fixture.CheckError(t, err)
+			remote, err = yamux.DefaultTransport.NewConn(remoteEnd, false, nil)
+			fixture.CheckError(t, err)
+			return remote, local
+		}
+		sendWindows := func(remote network.MuxedConn, streamCount int) {
+			for range streamCount {
+				if stream, err := remote.OpenStream(t.Context()); err == nil {
+					_, _ = stream.Write(window) // A flood's connection may be closed.
+				}
+			}
+			synctest.Wait()
+		}
+		smallRemote, small := connect(0)
+		memberRemote, member := connect(1)
+		budget.setAccount(types.EdKey{1}, 3)
+		sendWindows(smallRemote, 1)
+		sendWindows(memberRemote, 60)
+		var floods []network.MuxedConn
+		for key := range byte(12) {
+			remote, _ := connect(2 + key)
+			sendWindows(remote, 40)
+			floods = append(floods, remote)
+		}
+		isClosed := func(connection network.MuxedConn) bool { return connection.IsClosed() }
+		if !slices.ContainsFunc(floods, isClosed) || small.IsClosed() || member.IsClosed() {
+			t.Errorf("is_closed=%t and %t for the small and the member's connection, expected only some of the flood's", small.IsClosed(), member.IsClosed())
+		}
+		for _, connection := range append(floods, memberRemote) {
+			_ = connection.Close()
+		}
+		stream, err := small.AcceptStream()
+		fixture.CheckError(t, err)
+		_, err = io.ReadFull(stream, window)
+		fixture.CheckError(t, err)
+		synctest.Wait()
+		if byteCount := budget.getUsage(1).Bytes; byteCount != streamCostBytes {
+			t.Errorf("usage=%d bytes, expected those of one empty stream", byteCount)
+		}
+		fixture.CheckError(t, stream.Reset())
+		if byteCount := budget.getUsage(1).Bytes; byteCount != 0 {
+			t.Errorf("usage=%d bytes without a stream, expected 0", byteCount)
+		}
+		_ = small.Close()
+	})
+}

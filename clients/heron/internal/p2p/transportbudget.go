@@ -1,0 +1,198 @@
+package p2p
+
+import (
+	"cmp"
+	"io"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// maxAccountBytes exceeds the full windows of the 16 requests of a state's download.
+	maxAccountBytes = 80 << 20
+	// streamCostBytes covers a stream's structures and its handler's stack, and frameCostBytes a frame's entry in a buffer.
+	streamCostBytes = 12 << 10
+	frameCostBytes  = 64
+)
+
+// A connection's account is its peer's member, or one of these.
+const (
+	unauthenticatedAccount = types.MaxMembers + iota
+	unverifiedAccount
+	accountCount
+)
+
+// transportBudget limits the memory of yamux's streams for each account (NET-TRANSPORT-3). Past the limit it
+// closes the largest connection of the account's largest source. It is safe for concurrent use.
+type transportBudget struct {
+	mutex        sync.Mutex
+	connections  map[types.EdKey][]*connectionUsage
+	accountBytes [accountCount]int64
+}
+
+// connectionUsage is guarded by its budget's mutex.
+type connectionUsage struct {
+	budget  *transportBudget
+	key     types.EdKey
+	source  socket.Source
+	closer  io.Closer
+	account uint64
+	// streams is nil once the connection is released.
+	streams       map[uint32]*streamUsage
+	costBytes     int64
+	acceptedCount int
+}
+
+type streamUsage struct {
+	// bufferBytes is the memory that holds unreadBytes.
+	unreadBytes, bufferBytes int64
+	isAccepted               bool
+}
+
+func newTransportBudget() *transportBudget {
+	return &transportBudget{connections: map[types.EdKey][]*connectionUsage{}}
+}
+
+func (b *transportBudget) addConnection(key types.EdKey, source socket.Source, closer io.Closer) *connectionUsage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	c := &connectionUsage{budget: b, key: key, source: source, closer: closer, account: unauthenticatedAccount, streams: map[uint32]*streamUsage{}}
+	b.connections[key] = append(b.connections[key], c)
+	return c
+}
+
+// setAccount moves the present connections of key to account.
+func (b *transportBudget) setAccount(key types.EdKey, account uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, c := range b.connections[key] {
+		b.accountBytes[c.account] -= c.costBytes
+		b.accountBytes[account] += c.costBytes
+		c.account = account
+	}
+	b.enforceLimit(account)
+}
+
+func (b *transportBudget) enforceLimit(account uint64) {
+	for b.accountBytes[account] > maxAccountBytes {
+		var candidates []*connectionUsage
+		sourceBytes := map[socket.Source]int64{}
+		for _, connections := range b.connections {
+			for _, c := range connections {
+				if c.account == account {
+					candidates = append(candidates, c)
+					sourceBytes[c.source] += c.costBytes
+				}
+			}
+		}
+		largest := slices.MaxFunc(candidates, func(x, y *connectionUsage) int {
+			return cmp.Or(cmp.Compare(sourceBytes[x.source], sourceBytes[y.source]), cmp.Compare(x.costBytes, y.costBytes))
+		})
+		b.removeConnection(largest)
+		go largest.closer.Close() // TLS writes an alert first.
+	}
+}
+
+func (b *transportBudget) removeConnection(c *connectionUsage) {
+	c.addCost(-c.costBytes)
+	c.streams = nil
+	b.connections[c.key] = slices.DeleteFunc(b.connections[c.key], func(other *connectionUsage) bool { return other == c })
+	if len(b.connections[c.key]) == 0 {
+		delete(b.connections, c.key)
+	}
+}
+
+func (b *transportBudget) getUsage(memberCount int) bounded.Usage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	usage := bounded.Usage{Name: "peer_streams", LimitBytes: maxAccountBytes * (memberCount + accountCount - types.MaxMembers)}
+	for _, byteCount := range b.accountBytes {
+		usage.Bytes += int(byteCount)
+	}
+	return usage
+}
+
+func (c *connectionUsage) addCost(byteCount int64) {
+	c.costBytes += byteCount
+	c.budget.accountBytes[c.account] += byteCount
+}
+
+func (c *connectionUsage) addStream(id uint32) {
+	if c.streams != nil && c.streams[id] == nil {
+		c.streams[id] = new(streamUsage)
+		c.addCost(streamCostBytes)
+	}
+}
+
+// chargeFrame reports whether the connection stays open. yamux discards the data of a stream that it does not have.
+func (c *connectionUsage) chargeFrame(id uint32, isSYN bool, dataBytes int64) (isOpen bool) {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	if isSYN && c.streams[id] != nil {
+		return false
+	} else if isSYN {
+		c.addStream(id)
+	}
+	if stream := c.streams[id]; stream != nil && dataBytes > 0 {
+		bufferBytes := 1<<bits.Len64(uint64(dataBytes-1)) + int64(frameCostBytes) // The buffer pool has powers of two.
+		stream.unreadBytes += dataBytes
+		stream.bufferBytes += bufferBytes
+		c.addCost(bufferBytes)
+	}
+	c.budget.enforceLimit(c.account)
+	return c.streams != nil
+}
+
+func (c *connectionUsage) chargeOpenedStream(id uint32) {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	c.addStream(id)
+}
+
+// acceptStream reports whether the peer's stream is within maxStreamsPerConnection.
+func (c *connectionUsage) acceptStream(id uint32) bool {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	stream := c.streams[id]
+	if stream == nil || c.acceptedCount == maxStreamsPerConnection {
+		return false
+	}
+	stream.isAccepted = true
+	c.acceptedCount++
+	return true
+}
+
+func (c *connectionUsage) releaseBytes(id uint32, byteCount int64) {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	if stream := c.streams[id]; stream != nil && stream.unreadBytes > 0 {
+		byteCount = min(byteCount, stream.unreadBytes)
+		bufferBytes := stream.bufferBytes * byteCount / stream.unreadBytes
+		stream.unreadBytes -= byteCount
+		stream.bufferBytes -= bufferBytes
+		c.addCost(-bufferBytes)
+	}
+}
+
+func (c *connectionUsage) releaseStream(id uint32) {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	if stream := c.streams[id]; stream != nil {
+		delete(c.streams, id)
+		c.addCost(-streamCostBytes - stream.bufferBytes)
+		if stream.isAccepted {
+			c.acceptedCount--
+		}
+	}
+}
+
+func (c *connectionUsage) releaseConnection() {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	c.budget.removeConnection(c)
+}
