@@ -124,7 +124,6 @@ func (s *Server) streamBlocks(r *request, prefix []byte, entries []*store.Entry,
 		if err != nil {
 			return s.describeReadError(entry, err)
 		}
-		defer reader.Close()
 		readers = append(readers, reader)
 	}
 	r.setSSZHeaders(isFinalized)
@@ -161,8 +160,8 @@ func (s *Server) getBlockPart(r *request) error {
 		return err
 	}
 	parts := s.Core.Chain.Store.NewPartReader(block.Entry, summary.partChecksums)
-	defer parts.Close()
 	transfers, err := parts.ReadPart(index)
+	parts.Close() // The client may read slowly.
 	if err != nil {
 		return s.describeReadError(block.Entry, err)
 	}

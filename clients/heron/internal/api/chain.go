@@ -188,12 +188,36 @@ func (s *Server) withState(r *request, use func(source state.Source, isFinalized
 		source = block.view.FinalizedState.GetChunks()
 	default:
 		source = s.openState(block)
-		if source == nil {
+		if source == nil && block.isCanonical && block.Header.Position.IsBefore(block.view.Finalized.Header.Position) {
+			return newError(rule.CodeHistoryUnavailable, "this node does not keep the state of the finalized block %s", block.Root)
+		} else if source == nil {
 			return newError(rule.CodeNotFound, "this node does not keep the state of block %s", block.Root)
 		}
 	}
-	defer source.Close()
+	if _, isInMemory := source.(*state.Chunks); !isInMemory {
+		_ = source.Close() // Its files are read-only.
+		source = transientState{s.Core.Chain, block.Entry, source.GetManifest()}
+	}
 	return use(source, block.isFinalized)
+}
+
+// transientState opens a snapshot for each chunk, so that a slow reader holds no descriptor (NET-TRANSPORT-1).
+type transientState struct {
+	chain    *chain.Chain
+	entry    *store.Entry
+	manifest *types.StateManifest
+}
+
+func (t transientState) GetManifest() *types.StateManifest { return t.manifest }
+func (transientState) Close() error                        { return nil }
+
+func (t transientState) ReadChunk(index int) ([]byte, error) {
+	source := t.chain.States.OpenState(t.entry)
+	if source == nil {
+		return nil, newError(rule.CodeHistoryUnavailable, "this node no longer keeps the state of block %s", t.entry.Root)
+	}
+	defer source.Close()
+	return source.ReadChunk(index)
 }
 
 // openState returns nil if the node does not keep the post-state of block.

@@ -48,5 +48,5 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 	c.Archive.MaintainStorage()
 	isPruned.Store(true)
 	finished.Wait()
-	s.checkBlockStatusCode(159, http.StatusGone)
+	s.checkBlockStatusCode(151, http.StatusGone)
 }

@@ -105,7 +105,7 @@ type handler func(r *request) error
 
 // New returns a server that is not listening yet.
 func New(options Options) *Server {
-	connections := newConnectionTable(socket.FitDescriptorLimit(maxConnections))
+	connections := newConnectionTable(socket.FitDescriptorLimit(maxConnections, socket.APIShare))
 	s := &Server{
 		Options: options, events: newEventHub(options.Core, connections), blocks: newSummaryCache(), mux: http.NewServeMux(),
 		connections: connections, blockReads: make(chan struct{}, maxBlockReads), bodyParsers: make(chan struct{}, maxBodyParsers),

@@ -70,10 +70,10 @@ func TestRetentionCountsFromFinalizationAcrossRestarts(t *testing.T) {
 	blocks = append(blocks, network.ExtendChain(blocks[49], 2, true)...)
 	c, head := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2}), blocks[51]
 	fixture.ImportBlocks(t, c, blocks...)
-	for elapsedSlots := range 25 {
+	for elapsedSlots := range 33 {
 		isFound := findInclusion(c, 1, 0) != nil
-		if elapsedSlots < 16 && !isFound || elapsedSlots == 24 && isFound {
-			t.Fatalf("is_found=%t %d slots after the finalization, expected true for 16 slots and false an epoch later", isFound, elapsedSlots)
+		if elapsedSlots < 24 && !isFound || elapsedSlots == 32 && isFound {
+			t.Fatalf("is_found=%t %d slots after the finalization, expected true for 24 slots and false an epoch later", isFound, elapsedSlots)
 		}
 		if elapsedSlots%10 == 9 {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})

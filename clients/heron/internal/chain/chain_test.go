@@ -121,7 +121,7 @@ func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 
 func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.ExtendChain(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks := network.ExtendChain(network.Genesis, 84, true, network.MakeTransfers(1, nil, 1, 5)...)
 	network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 	for _, block := range blocks {
@@ -130,7 +130,7 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
-	checkHead(t, c, blocks[75])
+	checkHead(t, c, blocks[83])
 	files, _ := fs.List("/node/blocks")
 	if view := c.GetView(); view.Earliest.Header.GetSlot() != 40 || c.Archive.NeedsBackfill(view) || slices.Contains(files, "000000000000") {
 		t.Fatalf("earliest slot=%d with block files %v, expected 40, no backfill and no first block file", view.Earliest.Header.Position, files)
@@ -212,10 +212,10 @@ func TestForkAmongRecentEmptyBlocksNeedsNoReplay(t *testing.T) {
 
 func TestIndexFindsEveryRetainedTransferAcrossRetentionLimits(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	transfers, parent := network.MakeTransfers(1, nil, 240, 5), network.Genesis
+	transfers, parent := network.MakeTransfers(1, nil, 280, 5), network.Genesis
 	for _, retainEpochs := range []uint64{0, 2, 3, 0, 2} {
 		c := network.OpenChain(t, fs, chain.Options{RetainEpochs: retainEpochs})
-		for range 48 {
+		for range 56 {
 			parent = network.ExtendChain(parent, 1, true, transfers[parent.Header.GetSlot()])[0]
 			fixture.ImportBlocks(t, c, parent)
 			for nonce := range parent.Header.GetSlot() {

@@ -17,7 +17,7 @@ func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	orphaned := network.ExtendChain(network.Genesis, 34, false, network.MakeTransfers(1, nil, 3, 5)...)
 	winning := network.ExtendChain(network.Genesis, 35, false)
-	winning = append(winning, network.ExtendChain(winning[34], 47, true)...)
+	winning = append(winning, network.ExtendChain(winning[34], 55, true)...)
 	for _, retainEpochs := range []uint64{0, 2} {
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 		c := network.OpenChainIn(t, vfs.Default, t.TempDir(), chain.Options{RetainEpochs: retainEpochs})

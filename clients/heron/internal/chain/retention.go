@@ -46,7 +46,8 @@ func (r *Reader) GetBackfillSlot(view *View) uint64 {
 func (r *Reader) computeRetentionLimit() uint64 {
 	config, laterEpochCount := &r.Rules.Config, uint64(0)
 	for epoch := range r.Store.ListProofEpochs(config) {
-		if laterEpochCount > r.RetainEpochs { // The latest epoch is incomplete, so it is not one of the retained.
+		// Neither the latest epoch, which is incomplete, nor the one in which the record's votes may have been signed is one of the retained.
+		if laterEpochCount > 1 && laterEpochCount-1 > r.RetainEpochs {
 			sourceSlot, _ := r.Store.FindLowestSourceSlot(config, epoch)
 			return config.EpochStart(sourceSlot)
 		}

@@ -32,8 +32,9 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 			n := newTestNode(t, network, chain.Options{}, own, archive)
 			if testCase.isPruned {
 				n.peers[0] = newTestNode(t, network, chain.Options{}, nil, archive)
-				n.peers[0].runSlots(1)
-				n.runSlots(3)
+				n.peers[0].runUntilSettled()
+				n.runSlots(1)
+				n.runUntilSettled()
 				n.peers[0].runBackfill()
 				n.runSlots(1)
 				defer func() {

@@ -129,6 +129,16 @@ func (n *testNode) runSlots(slotCount int) {
 	}
 }
 
+// runUntilSettled lets the peers vouch, and passes the slot that a node without a recent block proof waits. The head does not age.
+func (n *testNode) runUntilSettled() {
+	for index := range n.peers {
+		n.Sync.RecordSynced(types.EdKey{byte(index)})
+	}
+	n.runSlots(1)
+	n.network.Clock.Elapsed += n.Config.Slots(1)
+	n.runSlots(1)
+}
+
 func (n *testNode) runTasks() {
 	for task, _ := n.Sync.NextTask(); task != nil; task, _ = n.Sync.NextTask() {
 		n.Sync.CompleteTask(task, n.Fetcher.RunTask(context.Background(), task))
@@ -156,7 +166,7 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 	for _, kind := range []byte{2, 3, 4, 6} {
 		liar.corruptedKind = kind
 		joiner := newTestNode(t, network, chain.Options{}, nil, liar, honest)
-		joiner.runSlots(1)
+		joiner.runUntilSettled()
 		joiner.checkStateAndHead(t, syncer.Ready, blocks[20])
 		ids := []types.TransferID{fixture.GetID(&transfers[0])}
 		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != rule.CodeHistoryUnavailable ||
@@ -174,10 +184,10 @@ func TestNodeOnAnUnbridgeableBranchUsesCheckpointSyncAndKeepsItsTransfers(t *tes
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 2, 5)
 	blocks, minority := network.ExtendChain(network.Genesis, 45, true), network.ExtendChain(network.Genesis, 45, false, transfers...)
-	pruned := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks)
+	pruned := newTestNode(t, network, chain.Options{RetainEpochs: 1}, blocks)
 	n := newTestNode(t, network, chain.Options{}, minority, pruned)
 	n.Pool.Submit(transfers)
-	n.runSlots(1)
+	n.runUntilSettled()
 	n.checkStateAndHead(t, syncer.Ready, blocks[44])
 	if count := n.Pool.GetQueuedCount(); count != 2 || n.Chain.FindInTree(minority[44].Root) != nil {
 		t.Fatalf("queued count=%d, expected 2 and no block of the old branch", count)
@@ -217,7 +227,7 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 		t.Fatal("the status reports finality before the pin is established")
 	}
 	n.runBackfill()
-	n.runSlots(2)
+	n.runUntilSettled()
 	n.checkStateAndHead(t, syncer.Ready, blocks[20])
 	defer func() {
 		if recover() == nil {
@@ -239,6 +249,7 @@ func TestDivergenceAndRecovery(t *testing.T) {
 	}
 	n.Chain.Rules.DistortStateRoot = nil
 	n.runSlots(1)
+	n.runUntilSettled()
 	n.checkStateAndHead(t, syncer.Ready, blocks[5])
 }
 
@@ -265,7 +276,7 @@ func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	common = append(common, network.ExtendChain(common[48], 17, false)...)
 	majority := network.ExtendChain(common[65], 24, true)
 	minority := network.ExtendChain(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
-	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
+	peer := newTestNode(t, network, chain.Options{RetainEpochs: 1}, slices.Concat(common, majority))
 	network.Clock.Advance(peer.Config.Slots(16))
 	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
 		t.Fatalf("the peer has earliest_slot=%d, expected 48", slot)
@@ -374,6 +385,10 @@ func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T)
 		blocks := network.ExtendChain(network.Genesis, 4, true)
 		peer := newTestNode(t, network, chain.Options{}, blocks)
 		n := newTestNode(t, network, chain.Options{}, blocks[:3], peer)
+		// An earlier status of that peer has settled the node.
+		n.Sync.RecordSynced(types.EdKey{})
+		n.Sync.RecordStatus(syncer.Peer{}, n.BuildStatus())
+		network.Clock.Elapsed += n.Config.Slots(1)
 		peer.onRequest = func(_ byte, payload []byte) []byte {
 			status := peer.BuildStatus()
 			status.IsReady, status.FinalizedHorizon = isPeerReady, types.NewPlainPosition(4)
@@ -390,7 +405,7 @@ func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 	blocks := network.ExtendChain(network.Genesis, 3, true)
 	peers := []*testNode{newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)}
 	n := newTestNode(t, network, chain.Options{}, blocks, peers...)
-	n.runSlots(1)
+	n.runUntilSettled()
 	announceNextBlock := func(indices ...int) {
 		blocks = network.ExtendChain(blocks[len(blocks)-1], 1, true)
 		for index, peer := range peers {
@@ -418,8 +433,8 @@ func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 	}
 }
 
-// On a slow link, parallel copies of a full anchor block would all time out.
-func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
+// The download hedges its own requests. On a slow link, a copy of a full anchor block for each task would make all time out.
+func TestNoOtherTaskRequestsASlowAnchorBlock(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	blocks := network.ExtendChain(network.Genesis, 21, true)
 	peers := []*testNode{newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)}
@@ -434,7 +449,7 @@ func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
 			return payload
 		}
 	}
-	joiner.runSlots(1)
+	joiner.runUntilSettled()
 	if requestCount != 1 {
 		t.Fatalf("the anchor block was requested %d times, expected 1", requestCount)
 	}

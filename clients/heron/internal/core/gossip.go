@@ -113,8 +113,9 @@ func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 	return err
 }
 
+// isPushed is false for a segment whose operations take its frame, with the kind's byte, past the receiver's limit.
 func (c *Core) isPushed(block *types.Block) bool {
-	return c.Chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= wire.MaxPushedTransfers
+	return c.Chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= wire.MaxPushedTransfers && len(block.GetEncoding()) < wire.PushFrameLimit
 }
 
 // gossipBlock implements PART-PUBLISH-1.

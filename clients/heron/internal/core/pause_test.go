@@ -31,7 +31,7 @@ func TestStatusBufferedDuringAPauseDoesNotEndSyncing(t *testing.T) {
 			n.Sync.RecordStatus(syncer.Peer{}, bufferedStatus)
 			n.runTasks()
 			n.checkStateAndHead(t, syncer.Syncing, blocks[2])
-			n.runSlots(2)
+			n.runUntilSettled()
 			n.checkStateAndHead(t, syncer.Ready, newBlocks[7])
 		})
 	}
@@ -78,22 +78,22 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 // SYNC-ROUND-4: a peer stays live across a clock step, but only its next status completes a round.
 func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.ExtendChain(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 1, true) // In slot 1, a recent head suffices for certified_head.
 	network.Clock.Advance(network.Rules.Config.Slots(5))
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 	n.Sync.RecordStatus(syncer.Peer{}, n.peers[0].BuildStatus())
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 	n.runTasks()
-	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
+	n.checkStateAndHead(t, syncer.Syncing, blocks[0])
 	n.runSlots(1)
-	n.checkStateAndHead(t, syncer.Ready, blocks[2])
+	n.checkStateAndHead(t, syncer.Ready, blocks[0])
 }
 
 // SYNC-ROUND-4: a backward step makes an old head recent. Whichever clock read of a round it
 // precedes, that round does not record that the node has been synced.
 func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.ExtendChain(network.Genesis, 3, true)
+	blocks := network.ExtendChain(network.Genesis, 1, true) // In slot 1, a recent head suffices for certified_head.
 	for stepIndex := 0; ; stepIndex++ {
 		network.Clock.Advance(network.Rules.Config.Slots(5))
 		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
@@ -128,7 +128,7 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 			network.Clock.Advance(n.Config.Slots(5))
 		}
 	}}
-	n.runSlots(1)
+	n.runUntilSettled()
 	n.checkStateAndHead(t, syncer.Syncing, blocks[2])
 	if !hasPaused || n.Signals.State.Next() != stateChange {
 		t.Fatalf("hasPaused=%t, expected true and no change of the state", hasPaused)

@@ -51,7 +51,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			for attempt := range 8 {
 				n.Fetcher.RunBackfill(t.Context(), attempt)
 			}
-			n.runSlots(2)
+			n.runUntilSettled()
 			n.checkStateAndHead(t, syncer.Ready, blocks[13])
 		})
 	}

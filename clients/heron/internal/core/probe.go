@@ -55,7 +55,7 @@ func (s *LinkSet) recordProbeAnswer(l *link, sequence uint64) bool {
 	l.probeSequence, l.probeRoundTrip = sequence, s.core.Chain.Clock.Monotonic()-p.sentAt
 	p.missingCount--
 	if p.missingCount == 0 {
-		p.timeout = probeTimeoutMargin + 2*l.probeRoundTrip
+		p.timeout = min(probeTimeoutMargin+2*l.probeRoundTrip, s.core.Config.Slots(1))
 	}
 	if len(p.recipients) > 0 && p.timeout > 0 && (p.missingCount == 0 || l.probeRoundTrip >= p.timeout) {
 		s.core.Signals.Pushes.Notify()

@@ -19,7 +19,7 @@ type Pusher struct {
 	gossipAt   time.Duration
 	// gossipedSlot is the latest slot in which that happened. Its later segments are gossiped at once.
 	gossipedSlot uint64
-	// initialRound is the time from the import of the latest certified initial segment to its certificate.
+	// initialRound is the time from the import of the latest certified initial segment to its certificate, or 0 above a slot.
 	// initialRoot, unless zero, is one that was imported at initialImportedAt and has none yet.
 	initialRound, initialImportedAt time.Duration
 	initialRoot                     types.Root
@@ -34,6 +34,9 @@ func (p *Pusher) timeInitialRound(view *chain.View, imported *chain.Import) {
 	}
 	if view.Highest != nil && view.Highest.Data.BlockRoot == p.initialRoot {
 		p.initialRoot, p.initialRound = types.Root{}, now-p.initialImportedAt
+		if p.initialRound > p.core.Config.Slots(1) { // That was an outage or a pause.
+			p.initialRound = 0
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 		return nil
 	}
 	n := newTestNode(t, network, chain.Options{}, nil, older)
-	n.runSlots(1)
+	n.runUntilSettled()
 	n.checkStateAndHead(t, syncer.Ready, blocks[74])
 	n.runBackfill()
 	n.peers = append(n.peers, server)
@@ -47,7 +47,7 @@ func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
 	older := newTestNode(t, network, chain.Options{}, blocks)
 	joiner := &testNode{Core: older.Core}
 	n := newTestNode(t, network, chain.Options{}, nil, older, joiner)
-	n.runSlots(1)
+	n.runUntilSettled()
 	for n.Chain.GetView().Earliest.Header.GetSlot() > 0 && n.Fetcher.RunBackfill(t.Context(), 0) {
 	}
 	older.requestError, joiner.requestError = newInvalidRequestError("unknown kind"), wire.ErrUnavailable

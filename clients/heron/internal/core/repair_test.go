@@ -121,6 +121,7 @@ func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 			if test.hasPeer {
 				n.peers = []*testNode{newTestNode(t, network, chain.Options{}, blocks)}
 			}
+			n.runUntilSettled()
 			database := n.Chain.Store
 			checkAfterRepairs := func(isRepaired, isGap bool) {
 				t.Helper()

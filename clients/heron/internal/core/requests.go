@@ -108,7 +108,7 @@ func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
 			}
 			break
 		}
-		if err := errors.Join(send(int(entry.Length), block), block.Close()); err != nil {
+		if err := send(int(entry.Length), block); err != nil {
 			return err
 		}
 		sentBytes += int(entry.Length)

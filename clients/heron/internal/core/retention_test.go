@@ -36,10 +36,10 @@ func TestRetentionIsTheSameWithAnyClockAndAcrossARestart(t *testing.T) {
 		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(int64(70 + offsetSlots))
 		n := new(testNode)
 		n.Core = New(Options{Chain: network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), retaining), Environment: n})
-		// The proof in block 50 is of epoch 6. Epoch 3's first proof has the source 23, in epoch 2.
-		n.checkEarliestSlot(t, 16)
+		// The proof in block 50 is of epoch 6. Epoch 2's first proof has the source 15, in epoch 1.
+		n.checkEarliestSlot(t, 8)
 		fixture.ImportBlocks(t, n.Chain, blocks[50:]...)
-		n.checkEarliestSlot(t, 32)
+		n.checkEarliestSlot(t, 24)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 			blocks = append(blocks, network.ExtendChain(blocks[122], test.laterCount, true)...)
 			head, peer := blocks[len(blocks)-1], newTestNode(t, network, retaining, blocks)
 			n := newTestNode(t, network, retaining, blocks[:test.storedCount], peer)
-			n.runSlots(1)
+			n.runUntilSettled()
 			n.checkStateAndHead(t, syncer.Ready, head)
 			if view := n.Chain.GetView(); view.GetEarliestSlot() < 120 || !n.Chain.NeedsBackfill(view) {
 				t.Fatalf("earliest_slot=%d, expected the anchor's and a backfill", view.GetEarliestSlot())
@@ -80,9 +80,9 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 			if slot := n.Chain.GetView().GetEarliestSlot(); slot > 16 {
 				t.Fatalf("earliest_slot=%d after the backfill, expected at most 16", slot)
 			}
-			fixture.ImportBlocks(t, n.Chain, network.ExtendChain(head, 153-len(blocks), true)...)
+			fixture.ImportBlocks(t, n.Chain, network.ExtendChain(head, 161-len(blocks), true)...)
 			if slot := n.Chain.GetView().GetEarliestSlot(); slot != 120 && slot != 128 { // A backfilled epoch's first record has a later source.
-				t.Fatalf("earliest_slot=%d after 2 epochs with finality, expected 120 or 128", slot)
+				t.Fatalf("earliest_slot=%d after 3 epochs with finality, expected 120 or 128", slot)
 			}
 		})
 	}
@@ -97,7 +97,7 @@ func TestBackfillEndsAtTheRetentionLimit(t *testing.T) {
 	n.runBackfill()
 	n.Chain.Archive.MaintainStorage()
 	view := n.Chain.GetView()
-	if limit, slot := n.Chain.GetBackfillSlot(view), view.GetEarliestSlot(); limit != 40 || slot != 40 {
-		t.Fatalf("backfill_slot=%d and earliest_slot=%d, expected 40 for both", limit, slot)
+	if limit, slot := n.Chain.GetBackfillSlot(view), view.GetEarliestSlot(); limit != 32 || slot != 32 {
+		t.Fatalf("backfill_slot=%d and earliest_slot=%d, expected 32 for both", limit, slot)
 	}
 }

@@ -37,8 +37,15 @@ func (c *Core) buildSegmentStatus(view *chain.View) (status wire.SegmentStatus, 
 	importing = types.MaxPosition(importing, c.Chain.Queue.FindHighestLargeBlock())
 	if clockSlot := c.Chain.GetCurrentSlot(); importing.IsAfter(head) {
 		status.ImportingPosition = importing
-	} else if view.HighestSlot < clockSlot && c.Gossip.Previews.HasAccepted(clockSlot) {
+	} else if view.HighestSlot < clockSlot && c.isPreviewAwaited(clockSlot) {
 		status.ImportingPosition = view.HeadState.GetParameters().GetInitialPosition(clockSlot)
 	}
 	return status, hasAssembly || !status.ImportingPosition.IsZero()
+}
+
+// isPreviewAwaited reports whether slot has an accepted preview and is in its first third. A preview does not show
+// that the proposer's signer works, so it must not delay the backups for longer.
+func (c *Core) isPreviewAwaited(slot uint64) bool {
+	expiryMs := c.Config.SlotStartMs(int64(slot)) + timing.PreviewExpiry.Get(c.Config).Milliseconds()
+	return c.Chain.Clock.NowMs() < expiryMs && c.Gossip.Previews.HasAccepted(slot)
 }

@@ -161,11 +161,11 @@ func (s *Server) admitConnection(c *connection) {
 		counts[other.member]++
 	}
 	member, ownCount := c.member, counts[s.Identity.Member]
-	isFull := ownCount > maxOwnConnections
+	isFull := ownCount > socket.FitDescriptorLimit(maxOwnConnections, socket.OwnDirectShare)
 	if member != s.Identity.Member {
 		counts[s.Identity.Member] = 0
 		member = uint64(slices.Index(counts[:], slices.Max(counts[:])))
-		isFull = counts[member] > maxConnectionsPerMember || len(s.admitted)-ownCount > maxForeignConnections
+		isFull = counts[member] > maxConnectionsPerMember || len(s.admitted)-ownCount > socket.FitDescriptorLimit(maxForeignConnections, socket.ForeignDirectShare)
 	}
 	if isFull {
 		candidates := slices.DeleteFunc(slices.Collect(maps.Keys(s.admitted)), func(other *connection) bool { return other.member != member })

@@ -9,6 +9,10 @@ const (
 	maxLiveJustifiedAgeSlots      = 8
 	maxMissingCertificateAgeSlots = 32
 	maxBehindSlots                = 2
+	// A horizon of the previous slot is after whatever was final two slots ago.
+	maxRecentHorizonAgeSlots = 1
+	// MaxFetchingSlots is how long open fetches that deliver no certificate delay readiness.
+	MaxFetchingSlots = 2
 )
 
 // Reason names the row of SYNC-READY-2 or SYNC-READY-3 that has decided.
@@ -103,17 +107,17 @@ func (v *View) decideAfterPass(isBehind bool) Reason {
 		return ReasonUnusableHeads
 	case !v.isOlder(v.Head.JustifiedPosition, maxLiveJustifiedAgeSlots) && v.holdsWithoutAnyClient(v.areMostHorizonsHigher):
 		return ReasonLowHorizon
-	case isRecent && !v.isOlder(v.Head.JustifiedPosition, StallSlots):
+	case isRecent && !types.IsOlder(max(v.FinalizedHorizon.GetSlot(), 1), v.Config.SlotAt(v.NowMs), maxRecentHorizonAgeSlots):
 		return ReasonCertifiedHead
 	}
 	return v.decideByVouchers(isRecent)
 }
 
-// decideByVouchers applies when no recent certificate vouches for the head, so that members must.
+// decideByVouchers applies when no recent finality proof vouches for the head, so that members must.
 func (v *View) decideByVouchers(isRecent bool) Reason {
 	needsVouching := v.ArePeersConfigured && !v.IsAssumedSynced
 	switch {
-	case v.ArePeersConfigured && !v.IsSettled:
+	case v.ArePeersConfigured && !v.IsSettled && (!v.IsAssumedSynced || !isRecent):
 		return ReasonSettling
 	case needsVouching && v.lacksVouchers(MemberSet{}):
 		return ReasonTooFewVouch
@@ -127,7 +131,7 @@ func (v *View) decideByVouchers(isRecent bool) Reason {
 		return ReasonDisputedVouchers
 	case !v.HasMarker:
 		return ReasonNeverSynced
-	case v.IsFetching:
+	case v.IsFetching && v.FetchingMs < MaxFetchingSlots*int64(v.Config.SlotDurationMs):
 		return ReasonFetching
 	case v.holdsWithoutAnyClient(func(isCounted Filter) bool {
 		return 3*v.GetStake(isCounted.intersectWith(v.isDisputing)) >= v.GetTotalStake()

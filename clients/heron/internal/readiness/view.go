@@ -68,6 +68,8 @@ type View struct {
 	IsSettled, IsFetching, IsInterrupted                                       bool
 	// BehindMs is how long every evaluation has given IsBehind.
 	BehindMs int64
+	// FetchingMs is the time since the period's first ReasonFetching with the head's justified position, or 0.
+	FetchingMs int64
 }
 
 // Filter selects peers.

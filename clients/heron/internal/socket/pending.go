@@ -15,14 +15,24 @@ const (
 	authenticationTimeout = 10 * time.Second
 )
 
-// FitDescriptorLimit lowers a limit on connections to a quarter of the process's descriptors, so
-// that strangers on all three ports cannot leave the store without any.
-func FitDescriptorLimit(connectionCount int) int {
+// DescriptorShare is a number of sixteenths of the process's descriptors.
+type DescriptorShare uint64
+
+// The shares leave 5 sixteenths to the store, the peers and the links (NET-TRANSPORT-1). Two ports have a PendingShare.
+const (
+	APIShare           DescriptorShare = 4
+	PendingShare       DescriptorShare = 2
+	ForeignDirectShare DescriptorShare = 2
+	OwnDirectShare     DescriptorShare = 1
+)
+
+// FitDescriptorLimit lowers a limit on connections to its share, so that the ports cannot leave the store without descriptors.
+func FitDescriptorLimit(connectionCount int, share DescriptorShare) int {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return connectionCount
 	}
-	return int(min(uint64(connectionCount), limit.Cur/4))
+	return int(min(uint64(connectionCount), limit.Cur/16*uint64(share)))
 }
 
 // PendingTable holds a port's connections that are not authenticated yet. When it is full it closes
@@ -41,7 +51,7 @@ type pendingConnection struct {
 
 // NewPendingTable returns an empty table.
 func NewPendingTable() *PendingTable {
-	return &PendingTable{connections: bounded.NewMap[string, *pendingConnection](FitDescriptorLimit(maxPendingConnections))}
+	return &PendingTable{connections: bounded.NewMap[string, *pendingConnection](FitDescriptorLimit(maxPendingConnections, PendingShare))}
 }
 
 // Add closes connection unless Remove is called in time with the same remote address.

@@ -22,7 +22,7 @@ func TestSourceDisplacesOnlyItsOwnConnections(t *testing.T) {
 		addConnection := func(address string, connection *closeCounter) { table.Add(address, ParseSource(address), connection) }
 		addConnection("192.0.2.1:1", peer)
 		addConnection("192.0.2.1:2", peer)
-		for index := range FitDescriptorLimit(maxPendingConnections) {
+		for index := range FitDescriptorLimit(maxPendingConnections, PendingShare) {
 			addConnection(fmt.Sprintf("[2001:db8::%x]:1", index), flood)
 		}
 		synctest.Wait()

@@ -16,22 +16,39 @@ import (
 
 // OpenBlock checks a block's bytes and returns a reader of them, so that serving a block takes no
 // memory in proportion to it. If the bytes change meanwhile, the reader fails before their end.
-func (s *Store) OpenBlock(entry *Entry) (io.ReadCloser, error) {
+func (s *Store) OpenBlock(entry *Entry) (io.Reader, error) {
 	if entry.Header.GetSlot() == 0 {
-		return io.NopCloser(bytes.NewReader(ssz.Marshal(&types.SignedBlock{Header: entry.Header}))), nil
+		return bytes.NewReader(ssz.Marshal(&types.SignedBlock{Header: entry.Header})), nil
 	}
-	file, err := s.FS.Open(s.getBlockFilePath(entry.Header.GetSlot()))
+	path := s.getBlockFilePath(entry.Header.GetSlot())
+	file, err := s.FS.Open(path)
 	if err != nil {
 		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
 	}
+	defer file.Close()
 	if _, err := io.Copy(io.Discard, &blockReader{file: file, entry: entry}); err != nil {
-		return nil, errors.Join(s.recordReadError(entry, err), file.Close())
+		return nil, s.recordReadError(entry, err)
 	}
-	return &blockReader{file: file, entry: entry}, nil
+	return &blockReader{file: transientFile{s.FS, path}, entry: entry}, nil
+}
+
+// transientFile is open only during a read, so that a slow consumer holds no descriptor (NET-TRANSPORT-1).
+type transientFile struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (f transientFile) ReadAt(output []byte, offset int64) (int, error) {
+	file, err := f.fileSystem.Open(f.path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(output, offset)
 }
 
 type blockReader struct {
-	file      vfs.File
+	file      io.ReaderAt
 	entry     *Entry
 	readBytes uint64
 	checksum  uint32
@@ -51,8 +68,6 @@ func (r *blockReader) Read(output []byte) (int, error) {
 	}
 	return len(output), nil
 }
-
-func (r *blockReader) Close() error { return r.file.Close() }
 
 // ComputePartChecksums returns the argument of NewPartReader.
 func ComputePartChecksums(block *types.Block) (checksums []uint32) {

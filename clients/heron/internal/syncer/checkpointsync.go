@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,14 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-const (
-	maxReplaySlots = 64
-	// maxChunkPeers peers are asked in parallel, with maxChunkRequests requests in all. The requests
-	// to one peer fill 100 Mbit/s at a round trip of 80 ms, even with one chunk in flight each.
-	maxChunkPeers           = 8
-	maxChunkRequests        = 16
-	maxChunkRequestsPerPeer = 4
-)
+const maxReplaySlots = 64
 
 // download is the state that a checkpoint sync is fetching.
 type download struct {
@@ -57,7 +49,15 @@ func (s *server) syncCheckpoint() bool {
 	if index := slices.Index(peers, s.peer); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
+	defer func() {
+		if !s.machine.assignTask(s.task, s.peer) { // Another task has started for this server meanwhile.
+			s.task.cancel()
+		}
+	}()
 	for _, peer := range peers {
+		if !s.machine.assignTask(s.task, peer) {
+			continue
+		}
 		err := (&server{Fetcher: s.Fetcher, ctx: s.ctx, peer: peer, task: s.task}).syncToAnchor()
 		if err == nil {
 			return true
@@ -109,8 +109,7 @@ func (s *server) syncToAnchor() error {
 	defer s.download.Store(nil)
 	s.task.isDownloading.Store(true)
 	defer s.task.isDownloading.Store(false)
-	// A full block takes seconds on a slow link, and copies from further peers would make all time out.
-	block, err := s.fetchBlock(header.Root())
+	block, blockServer, err := s.fetchAnchorBlock(header)
 	if err != nil {
 		return err
 	}
@@ -119,10 +118,31 @@ func (s *server) syncToAnchor() error {
 	}
 	anchorState := chunks.BuildState()
 	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
-		return s.rejectData(err)
+		return blockServer.rejectData(err)
 	}
 	s.chain.TrustAnchorChain(anchor)
 	return s.adoptCheckpoint(&anchor.Record, block, anchorState)
+}
+
+// fetchAnchorBlock asks this server first, and returns the block with the server that has sent it.
+func (s *server) fetchAnchorBlock(header *types.BlockHeader) (*types.Block, *server, error) {
+	others := slices.DeleteFunc(s.listPeersWithFinalized(header), func(peer Peer) bool { return peer == s.peer })
+	var blocks sync.Map
+	request := hedgedRequest{Fetcher: s.Fetcher, peers: append([]Peer{s.peer}, others...), fetch: func(source *server) error {
+		block, err := source.fetchBlock(header.Root())
+		blocks.Store(source, block)
+		return err
+	}}
+	source, err := request.runRequests(s.ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	block, _ := blocks.Load(source)
+	return block.(*types.Block), source, nil
+}
+
+func (f *Fetcher) listPeersWithFinalized(header *types.BlockHeader) []Peer {
+	return f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon.IsAtOrAfter(header.Position) })
 }
 
 func (f *Fetcher) adoptCheckpoint(record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
@@ -132,69 +152,4 @@ func (f *Fetcher) adoptCheckpoint(record *types.FinalizedRecord, block *types.Bl
 	f.recordBackfill.needsRestart.Store(true)
 	f.chain.Logger.Info("checkpoint sync completed", "slot", block.Header.GetSlot(), "root", block.Root, "state_root", block.Header.StateRoot)
 	return nil
-}
-
-// downloadChunks fetches the missing chunks in passes. A peer that fails takes no part in later passes.
-func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader, chunks *state.Chunks) error {
-	for _, index := range chunks.ListMissing() {
-		if data := f.chain.Store.ReadSavedChunk(chunks.GetChunkRoot(index)); data != nil {
-			_ = chunks.Add(index, data) // A damaged chunk stays missing.
-		}
-	}
-	var failedPeers sync.Map
-	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
-		hasFinalized := func(status *wire.Status) bool { return status.FinalizedHorizon.IsAtOrAfter(header.Position) }
-		peers := slices.DeleteFunc(f.machine.ListPeers(hasFinalized), func(peer Peer) bool {
-			_, hasFailed := failedPeers.Load(peer)
-			return hasFailed
-		})
-		if len(peers) == 0 {
-			return fmt.Errorf("no peer serves %d of the %d chunks of state %s", len(missing), chunks.Count(), header.StateRoot)
-		}
-		peers = peers[:min(len(peers), maxChunkPeers)]
-		requestsPerPeer := min(maxChunkRequests/len(peers), maxChunkRequestsPerPeer)
-		requestLength := min(max(len(missing)/(len(peers)*requestsPerPeer), 1), wire.MaxChunksPerRequest)
-		requests := make(chan []int, len(missing))
-		for indices := range slices.Chunk(missing, requestLength) {
-			requests <- indices
-		}
-		close(requests)
-		var workers []func()
-		for _, peer := range slices.Repeat(peers, requestsPerPeer) {
-			workers = append(workers, func() {
-				for indices := range requests {
-					if err := f.fetchChunks(ctx, peer, header.StateRoot, chunks, indices); err != nil {
-						failedPeers.Store(peer, true)
-						return
-					}
-				}
-			})
-		}
-		f.network.RunParallel(workers)
-	}
-	return nil
-}
-
-func (f *Fetcher) fetchChunks(ctx context.Context, peer Peer, stateRoot types.Root, chunks *state.Chunks, indices []int) error {
-	request := &wire.ChunksRequest{StateRoot: stateRoot}
-	for _, index := range indices {
-		request.Indices = append(request.Indices, uint64(index))
-	}
-	reportProgress := func() {
-		f.setProgress(PhaseState, uint64(chunks.Count()-len(chunks.ListMissing())), uint64(chunks.Count()))
-	}
-	reportProgress()
-	err := (&server{Fetcher: f, ctx: ctx, peer: peer}).sendRequest(wire.RequestChunks, request, len(indices), func(data []byte) error {
-		if err := chunks.Add(indices[0], data); err != nil {
-			return rule.Reject(err)
-		}
-		f.chain.Store.SaveChunk(chunks.GetChunkRoot(indices[0]), data)
-		indices = indices[1:]
-		reportProgress()
-		return nil
-	})
-	if err == nil && len(indices) > 0 {
-		return wire.ErrUnavailable
-	}
-	return err
 }

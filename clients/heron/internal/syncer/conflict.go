@@ -93,7 +93,9 @@ func (s *server) isMissingFromOneThird(finalized *store.Entry) bool {
 		})
 	}
 	if IsAboveOneThird(pendingStake, totalStake) {
+		s.setWaiting(true, false)
 		s.network.RunParallel(workers)
+		s.setWaiting(false, true)
 	}
 	return IsAboveOneThird(unavailableStake, totalStake)
 }

@@ -80,6 +80,20 @@ func (t *conditionTimer) getDuration(now time.Duration) time.Duration {
 	return now - t.startedAt
 }
 
+// fetchingTimer gives View.FetchingMs in one period of syncing.
+type fetchingTimer struct {
+	conditionTimer
+	justified types.Position
+}
+
+// updateDuration stops the timer if justified has risen, and returns its duration.
+func (t *fetchingTimer) updateDuration(justified types.Position, now time.Duration) time.Duration {
+	if justified.IsAfter(t.justified) {
+		*t = fetchingTimer{justified: justified}
+	}
+	return t.getDuration(now)
+}
+
 // RecordProof implements chain.Hooks.OnProof.
 func (m *Monitor) RecordProof(data *types.VoteData) {
 	m.addDeadline(&m.proofs, data.Source.Position, data)

@@ -8,7 +8,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -106,51 +105,4 @@ func (f *Fetcher) RunTask(ctx context.Context, task *Task) (result Result) {
 	}
 	source.fetchCertifiedChain(&result)
 	return result
-}
-
-// RunBackfill makes one request of SYNC-BACKFILL-1 or SYNC-BACKFILL-2. It reports whether it made progress, and
-// chooses the peer by attempt, which the caller raises after each call without progress.
-func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
-	view := f.chain.GetView()
-	if !f.chain.Archive.NeedsBackfill(view) {
-		return f.machine.RefreshState() == Ready && f.backfillRecords(ctx, view, attempt)
-	}
-	if f.machine.RefreshState() != Ready && !view.IsPinPending {
-		return false
-	}
-	if f.chain.Archive.JoinStoredHistory() {
-		return true
-	}
-	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.GetEarliestSlot() })
-	isTowardPin := view.IsPinPending && !f.chain.IsPinUnfinalized(view)
-	if isTowardPin {
-		peers = f.machine.selectPinBackfillPeers(peers)
-	}
-	if len(peers) == 0 {
-		return false
-	}
-	const blocksPerRequest = 16 // Small requests leave the server's rotation to joiners.
-	child, earliestSlot := view.Earliest, view.GetEarliestSlot()
-	var completedEpochs []uint64
-	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
-	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
-	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
-		if err := f.chain.Archive.BackfillBlock(child, block); errors.Is(err, store.ErrUnusableBlockFile) {
-			return err
-		} else if err != nil {
-			return rule.Reject(err)
-		}
-		current := f.chain.GetView()
-		completedEpochs = appendCompletedEpochs(completedEpochs, f.machine.config, current.GetEarliestSlot(), earliestSlot)
-		child, earliestSlot = current.Earliest, current.GetEarliestSlot()
-		if child.Root != block.Root || !f.chain.Archive.NeedsBackfill(current) || f.chain.Store.GetEntry(child.Header.ParentRoot) != nil {
-			return errStop
-		}
-		return nil
-	}) // sendRequest has logged any fault of the peer.
-	if isTowardPin {
-		f.machine.recordPinResponse(source.peer, err)
-	}
-	f.fetchEpochRecords(ctx, source.peer, completedEpochs)
-	return child != view.Earliest
 }

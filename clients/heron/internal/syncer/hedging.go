@@ -64,8 +64,24 @@ func (s *Scheduler) setTaskWaiting(task *Task, isWaiting, isRestarted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateSlowness(task)
-	task.isWaiting = isWaiting
-	if isWaiting && isRestarted {
-		task.waitingSince = s.getNow()
+	if isRestarted {
+		task.waitDuration = 0
+	} else if task.isWaiting {
+		task.waitDuration = s.getNow() - task.waitingSince
 	}
+	task.isWaiting, task.waitingSince = isWaiting, s.getNow()-task.waitDuration
+}
+
+// assignTask makes the task count as a fetch from peer, unless that member has another. So a slow
+// peer that a task turns to keeps only its own member from being asked.
+func (s *Scheduler) assignTask(task *Task, peer Peer) (isAssigned bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running := s.findRunningTask(peer); running != nil && running != task {
+		return false
+	}
+	if task.servingPeer != peer {
+		task.servingPeer, task.waitDuration = peer, 0
+	}
+	return true
 }

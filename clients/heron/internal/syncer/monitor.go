@@ -32,9 +32,7 @@ type Monitor struct {
 	isAssumedSynced bool
 	peers           map[types.EdKey]*monitoredPeer
 	// refusingMembers have refused the node with unknown_member since it was last ready (API-AUTH-3).
-	refusingMembers readiness.MemberSet
-	// failedHead is the latest announced head whose chain had a failed block.
-	failedHead           types.Root
+	refusingMembers      readiness.MemberSet
 	lastTickSlot         int64
 	proofs, certificates deadlineList
 	// behindThird gives View.BehindMs, and behindMajority times the last case of NET-PEERS-6.
@@ -175,6 +173,8 @@ type passOutcome struct {
 	period                period
 	statuses              map[types.EdKey]*announcement
 	isSettled, isFetching bool
+	// fetching belongs to period. finishPass updates it.
+	fetching *fetchingTimer
 }
 
 // finishPass implements SYNC-READY-2. If the node only lacks the synced marker on its disk, the state stays and
@@ -189,7 +189,11 @@ func (m *Monitor) finishPass(outcome *passOutcome) (needsMarker bool) {
 	view.IsSettled, view.IsFetching = outcome.isSettled, outcome.isFetching
 	m.detectClockGap() // This follows the view's reading of the clock.
 	view.IsInterrupted = m.period != outcome.period
+	view.FetchingMs = outcome.fetching.updateDuration(view.Head.JustifiedPosition, m.getNow()).Milliseconds()
 	reason := m.decideReadiness(view)
+	if reason == readiness.ReasonFetching {
+		outcome.fetching.recordCondition(true, m.getNow())
+	}
 	switch {
 	case !reason.IsReady():
 		if isEndedByPeers(reason) && !isEndedByPeers(m.reason) {
@@ -220,7 +224,9 @@ func (m *Monitor) GetSyncingReason() readiness.Reason {
 func (m *Monitor) UpdateDivergence() {
 	m.lockForChange()
 	defer m.mutex.Unlock()
-	m.failedHead = types.Root{}
+	for _, peer := range m.peers {
+		peer.failedHead = types.Root{}
+	}
 	if m.state == UpgradeRequired {
 		return
 	}

@@ -39,6 +39,7 @@ type syncingPeriod struct {
 	wasBacked bool
 	// firstBlockFetches maps the quota ID of each member to its first task that fetches blocks.
 	firstBlockFetches map[Peer]*Task
+	fetching          fetchingTimer
 }
 
 // followPeriod discards what belongs to an earlier period of the monitor.
@@ -99,7 +100,7 @@ func (s *Scheduler) finishPass(finished *pass) {
 	settledAt := period.firstStatusAt + s.config.Slots(1)
 	outcome := &passOutcome{
 		period: period.period, statuses: finished.statuses, isSettled: period.hasStatus && finished.startedAt >= settledAt,
-		isFetching: finished.hasImported || slices.ContainsFunc(s.running, s.isDelayingExit),
+		isFetching: finished.hasImported || slices.ContainsFunc(s.running, s.isDelayingExit), fetching: &period.fetching,
 	}
 	period.wasBacked = s.IsBacked()
 	needsMarker := s.monitor.finishPass(outcome)
@@ -116,6 +117,9 @@ func (s *Scheduler) finishPass(finished *pass) {
 	period.pass, period.nextPassAt = nil, finished.startedAt+s.config.Slots(1)
 	if period.hasStatus && !outcome.isSettled {
 		period.nextPassAt = min(period.nextPassAt, settledAt)
+	}
+	if expiry := period.fetching.startedAt + s.config.Slots(readiness.MaxFetchingSlots); period.fetching.isRunning && finished.startedAt < expiry {
+		period.nextPassAt = min(period.nextPassAt, expiry)
 	}
 	s.watchCompletingPeers(finished)
 	wasHistoryUnavailable := period.isHistoryUnavailable

@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -89,7 +90,7 @@ func (f *exitFixture) runFetch(sendResponse responder) {
 func (f *exitFixture) checkStateDuringSlowFetch(expected State) {
 	f.t.Helper()
 	f.runFetch(func(func([]byte) error) error {
-		for range 4 {
+		for range readiness.MaxFetchingSlots {
 			f.advanceSlot()
 		}
 		if actual := f.machine.RefreshState(); actual != expected {
@@ -165,5 +166,44 @@ func TestRecordRoundSkipsPeerWhoseFetchFailed(t *testing.T) {
 	f.machine.CompleteTask(failed, Result{})
 	if task, _ := f.machine.NextTask(); task != nil && task.pass == failed.pass {
 		t.Fatalf("second task for member %d in the same pass, expected none after its fetch failed", task.peer.Member)
+	}
+}
+
+func TestOpenFetchDelaysExitByTwoSlots(t *testing.T) {
+	f := newExitFixture(t)
+	f.runFetch(func(func([]byte) error) error {
+		for _, expected := range []State{Syncing, Syncing, Ready} {
+			f.advanceSlot()
+			if actual := f.machine.RefreshState(); actual != expected {
+				t.Fatalf("state=%s with reason=%s during an endless fetch, expected %s", actual, f.machine.GetSyncingReason(), expected)
+			}
+		}
+		return os.ErrDeadlineExceeded
+	})
+}
+
+func TestFailedBlockOfOnePeerDoesNotCondemnAnotherPeersHead(t *testing.T) {
+	f := newExitFixture(t)
+	faulty := f.advanceSlot()
+	f.machine.CompleteTask(faulty, Result{hasFailedBlock: true})
+	f.machine.RecordStatus(Peer{Key: types.EdKey{3}, Member: 3}, f.buildStatus(6, 0))
+	if task := f.advanceSlot(); task == nil || task.peer.Member != 3 || task.headRoot != faulty.headRoot {
+		t.Fatalf("task=%+v, expected a fetch of the same head from member 3", task)
+	}
+}
+
+// SYNC-FETCH-3: each response alone is in time.
+func TestWaitForAFrameContinuesAcrossResponses(t *testing.T) {
+	f := newExitFixture(t)
+	task := f.advanceSlot()
+	source := &server{task: task, peer: task.peer, Fetcher: NewFetcher(f.machine, mockNetwork{sendResponse: func(func([]byte) error) error {
+		f.clock.Advance(f.machine.getFrameTimeout() * 2 / 3)
+		return nil
+	}})}
+	for _, isSlowExpected := range []bool{false, true} {
+		fixture.CheckError(t, source.sendRequest(wire.RequestRecord, nil, 1, nil))
+		if task.isSlow != isSlowExpected {
+			t.Fatalf("isSlow=%t, expected %t", task.isSlow, isSlowExpected)
+		}
 	}
 }

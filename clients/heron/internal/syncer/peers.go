@@ -29,8 +29,9 @@ func (p Peer) getQuotaID() Peer {
 
 // announcement is what a peer claims to have.
 type announcement struct {
-	status   wire.Status
-	headRoot types.Root
+	senderKey types.EdKey
+	status    wire.Status
+	headRoot  types.Root
 	// orphan is a block with an unknown parent that the peer gossiped, or nil.
 	orphan *types.BlockHeader
 	// certificate is the peer's unincluded certificate, if this node lacks its block.
@@ -74,7 +75,7 @@ func (s *Scheduler) recordStatus(sender Peer, status *wire.Status, headRoot type
 		s.newLivePeerCount++
 	}
 	if peer == nil {
-		peer = new(peerState)
+		peer = &peerState{announcement: announcement{senderKey: sender.Key}}
 		s.peers[sender.Key] = peer
 	}
 	if peer.headRoot != headRoot || peer.status.FinalizedHorizon != status.FinalizedHorizon {

@@ -121,6 +121,9 @@ func (s *Scheduler) surveyRecordPeers() (newLivePeerCount uint64, hasOlderPeer b
 
 // fetchRecordAt stores the peer's answer if it is useful. It reports false if the peer lacks the request.
 func (f *Fetcher) fetchRecordAt(ctx context.Context, peer Peer, position types.Position) (isSupported bool) {
+	// A record takes a few KiB, but a faulty peer can stretch a frame of 16 MiB for hours.
+	ctx, cancel := context.WithTimeout(ctx, 2*wire.GetRequestTimeout(f.machine.config))
+	defer cancel()
 	source := &server{Fetcher: f, ctx: ctx, peer: peer}
 	record, err := requestOne[types.FinalizedRecord](source, wire.RequestRecordAt, &wire.RecordAtRequest{Position: position})
 	if rule.GetCode(err) == rule.CodeInvalidRequest {

@@ -44,6 +44,8 @@ func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt i
 	if len(peers) == 0 {
 		return wire.ErrUnavailable
 	}
+	ctx, cancel := context.WithTimeout(ctx, f.machine.config.Slots(repairTimeoutSlots)) // A slow response must not suspend that timeout.
+	defer cancel()
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
 	block, err := source.fetchBlock(entry.Root)
 	if err != nil {

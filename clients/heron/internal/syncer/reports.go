@@ -13,8 +13,11 @@ import (
 type monitoredPeer struct {
 	Peer
 	// status is nil until the first one arrives.
-	status                    *wire.Status
-	headRoot                  types.Root
+	status   *wire.Status
+	headRoot types.Root
+	// failedHead is the latest head of this peer toward which it has served a failed block. That proves nothing about
+	// the same head from another peer, since a faulty one can announce any head.
+	failedHead                types.Root
 	receivedAt                time.Duration
 	isEstablished, isUnbacked bool
 }
@@ -54,23 +57,25 @@ func (m *Monitor) removePeer(key types.EdKey) {
 	delete(m.peers, key)
 }
 
-func (m *Monitor) setFailedHead(root types.Root) {
+func (m *Monitor) setFailedHead(key types.EdKey, root types.Root) {
 	m.lockForChange()
 	defer m.mutex.Unlock()
-	m.failedHead = root
+	if peer := m.peers[key]; peer != nil {
+		peer.failedHead = root
+	}
 }
 
 // isFailedHead reports whether the chain of an announced head is known to have a failed block.
-func (m *Monitor) isFailedHead(root types.Root) bool {
+func (m *Monitor) isFailedHead(a *announcement) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.getHeadState(root) == readiness.HeadFailed
+	return m.getHeadState(m.peers[a.senderKey], a.headRoot) == readiness.HeadFailed
 }
 
 // getHeadState never says HeadKnown, which would take a read of the store. That value matters only
 // for a head that outranks the node's own, and no block of the tree does.
-func (m *Monitor) getHeadState(root types.Root) readiness.HeadState {
-	if root == m.failedHead || m.Chain.Failures.IsFailedOrDescendant(root) {
+func (m *Monitor) getHeadState(sender *monitoredPeer, root types.Root) readiness.HeadState {
+	if sender != nil && root == sender.failedHead || m.Chain.Failures.IsFailedOrDescendant(root) {
 		return readiness.HeadFailed
 	}
 	return readiness.HeadUnknown
@@ -100,10 +105,10 @@ func (m *Monitor) ListLivePeers() (peers []Peer) {
 	return peers
 }
 
-func (m *Monitor) buildReport(status *wire.Status, headRoot types.Root) readiness.Report {
+func (m *Monitor) buildReport(sender *monitoredPeer, status *wire.Status, headRoot types.Root) readiness.Report {
 	return readiness.Report{
 		ClockMs: getClockMs(status), Head: status.Head.GetRank(), FinalizedHorizon: status.FinalizedHorizon,
-		IsReady: status.IsReady, HeadState: m.getHeadState(headRoot),
+		IsReady: status.IsReady, HeadState: m.getHeadState(sender, headRoot),
 	}
 }
 
@@ -126,10 +131,10 @@ func (m *Monitor) buildView(passStatuses map[types.EdKey]*announcement, omittedK
 		}
 		added := readiness.Peer{
 			Member: peer.Member, Client: peer.Client, IsLive: m.isLive(peer.receivedAt), IsEstablished: peer.isEstablished, IsBacked: !peer.isUnbacked,
-			Latest: m.buildReport(peer.status, peer.headRoot),
+			Latest: m.buildReport(peer, peer.status, peer.headRoot),
 		}
 		if announced := passStatuses[key]; announced != nil {
-			added.Pass = new(m.buildReport(&announced.status, announced.headRoot))
+			added.Pass = new(m.buildReport(peer, &announced.status, announced.headRoot))
 		}
 		view.Peers = append(view.Peers, added)
 	}

@@ -17,6 +17,8 @@ type server struct {
 	peer Peer
 	// task, if set, becomes slow if this server is.
 	task *Task
+	// onFrame, if set, follows each frame of a response.
+	onFrame func()
 	// isProbed disables penalties: keys cost a stranger nothing, so they would only fill tables (NET-SESSION-5).
 	isProbed bool
 	// lacksPin is Result.lacksPin.
@@ -28,9 +30,9 @@ type server struct {
 	forkSpanSlots uint64
 }
 
-func (s *server) setWaiting(isWaiting bool) {
+func (s *server) setWaiting(isWaiting, isRestarted bool) {
 	if s.task != nil {
-		s.machine.setTaskWaiting(s.task, isWaiting, !s.wasLastBlockKnown)
+		s.machine.setTaskWaiting(s.task, isWaiting, isRestarted)
 	}
 }
 
@@ -40,11 +42,14 @@ func (s *server) sendRequest(kind byte, payload any, maxFrames int, handle func(
 	if payload != nil {
 		frame = wire.NewFrame(kind, payload)
 	}
-	s.setWaiting(true)
-	defer s.setWaiting(false)
+	s.setWaiting(true, false)
+	defer s.setWaiting(false, false)
 	err := s.network.Request(s.ctx, s.peer.Key, frame, func(data []byte) error {
-		s.setWaiting(false)
-		defer s.setWaiting(true)
+		s.setWaiting(false, false)
+		defer func() { s.setWaiting(true, !s.wasLastBlockKnown) }()
+		if s.onFrame != nil {
+			s.onFrame()
+		}
 		frameCount++
 		if frameCount > maxFrames {
 			return newUnexpectedError("request kind=%d got more than %d frames", kind, maxFrames)

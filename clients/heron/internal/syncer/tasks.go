@@ -44,12 +44,14 @@ type Task struct {
 	pass             *pass
 	// isTowardFuture is set for a fetch of the blocks before a head that is in the future.
 	isTowardFuture bool
-	// Scheduler.mutex guards isSlow, and the wait for a frame that began at waitingSince.
+	// Scheduler.mutex guards servingPeer, isSlow and the wait for a frame. servingPeer is peer, except while the task asks another for an anchor.
+	servingPeer       Peer
 	isSlow, isWaiting bool
-	waitingSince      time.Duration
+	// While isWaiting, the wait counts from waitingSince. Between responses it is suspended at waitDuration.
+	waitingSince, waitDuration time.Duration
 	// cancel ends the task's requests. Scheduler.mutex guards it, and it is nil until the task runs.
 	cancel context.CancelFunc
-	// A task that isDownloading a state delays all others even if its own server is slow.
+	// A task that isDownloading a state delays all others, because it hedges its own requests.
 	isDownloading, hasImported atomic.Bool
 	// lastImportedSlot is the slot of the latest block that the task imported, or 0.
 	lastImportedSlot atomic.Uint64
@@ -79,7 +81,7 @@ type Result struct {
 }
 
 func (s *Scheduler) requiresFetch(a *announcement) bool {
-	return needsRecord(s.Chain, &a.status) || s.getNow() >= s.unsupportedRetryAt && needsBlocks(s.Chain, &a.status) && !s.monitor.isFailedHead(a.headRoot)
+	return needsRecord(s.Chain, &a.status) || s.getNow() >= s.unsupportedRetryAt && needsBlocks(s.Chain, &a.status) && !s.monitor.isFailedHead(a)
 }
 
 // isFutureFetchDue keeps a node with a slightly slow clock at the latest block that it can import.
@@ -109,6 +111,7 @@ func (s *Scheduler) NextTask() (task *Task, wait time.Duration) {
 		task, wait = s.nextReadyTask()
 	}
 	if task != nil {
+		task.servingPeer = task.peer
 		task.isSlow = s.period.state == Ready && s.reputation.wasSlow(task.peer)
 		task.isSurplusLimited = s.reputation.isSurplusLimited(task.peer)
 		task.isTowardFuture = s.isFutureFetchDue(&task.announcement)
@@ -166,7 +169,7 @@ func (s *Scheduler) CompleteTask(task *Task, result Result) {
 	defer s.mutex.Unlock()
 	s.running = slices.DeleteFunc(s.running, func(other *Task) bool { return other == task })
 	if result.hasFailedBlock {
-		s.monitor.setFailedHead(task.headRoot)
+		s.monitor.setFailedHead(task.peer.Key, task.headRoot)
 	}
 	if result.hasUnsupportedBlock {
 		s.unsupportedRetryAt = s.getNow() + s.config.Slots(1)
@@ -192,7 +195,7 @@ func (s *Scheduler) updateSlowness(task *Task) time.Duration {
 		return remaining
 	} else if task.isWaiting {
 		task.isSlow = true
-		s.reputation.markSlow(task.peer)
+		s.reputation.markSlow(task.servingPeer)
 	}
 	return timeout
 }
@@ -200,7 +203,7 @@ func (s *Scheduler) updateSlowness(task *Task) time.Duration {
 // findRunningTask returns the task of the peer's member, or nil.
 func (s *Scheduler) findRunningTask(peer Peer) *Task {
 	for _, task := range s.running {
-		if task.peer.getQuotaID() == peer.getQuotaID() {
+		if task.servingPeer.getQuotaID() == peer.getQuotaID() {
 			return task
 		}
 	}

@@ -23,6 +23,8 @@ type SlotOffset int64
 const (
 	// RouteRequestStart is when a forwarder stops waiting for gossip to bring the next route (FORWARD-1).
 	RouteRequestStart SlotOffset = slot / 6
+	// PreviewExpiry is when a preview stops counting as an import (SEGMENT-STATUS-1).
+	PreviewExpiry SlotOffset = slot / 3
 	// OwnClockRelay and ForeignClockRelay are when a stalled node sends signers' clocks on its links (GRID-CLOCK-1).
 	OwnClockRelay     SlotOffset = slot / 3
 	ForeignClockRelay SlotOffset = 2 * slot / 3

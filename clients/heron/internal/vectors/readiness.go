@@ -63,6 +63,7 @@ type readinessInput struct {
 	IsFetching             bool   `json:"is_fetching"`
 	IsInterrupted          bool   `json:"is_interrupted"`
 	BehindMs               number `json:"behind_ms"`
+	FetchingMs             number `json:"fetching_ms"`
 }
 
 func runReadiness(in *input) (object, error) {
@@ -75,7 +76,7 @@ func runReadiness(in *input) (object, error) {
 		MissingCertificate: in.MissingCertificateSlot.toPosition(), Member: uint64(in.Member),
 		IsBacked: in.IsBacked, ArePeersConfigured: in.ArePeersConfigured, IsPinEstablished: in.IsPinEstablished, HasMarker: in.HasMarker,
 		IsAssumedSynced: in.IsAssumedSynced, IsSettled: in.IsSettled, IsFetching: in.IsFetching, IsInterrupted: in.IsInterrupted,
-		BehindMs: int64(min(in.BehindMs, math.MaxInt64)),
+		BehindMs: int64(min(in.BehindMs, math.MaxInt64)), FetchingMs: int64(min(in.FetchingMs, math.MaxInt64)),
 	}
 	for _, stake := range in.Stakes {
 		view.Stakes = append(view.Stakes, uint64(stake))
