@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,11 +17,12 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// stallingNode runs requests concurrently. Its peer 0 answers those of stalledKind until they are cancelled.
+// stallingNode runs requests concurrently. The first peer that gets one of stalledKind answers those until they are cancelled.
 type stallingNode struct {
 	*testNode
 	stalledKind byte
 	t           *testing.T
+	stalledPeer atomic.Pointer[types.EdKey]
 }
 
 func (*stallingNode) RunParallel(workers []func()) {
@@ -32,10 +34,7 @@ func (*stallingNode) RunParallel(workers []func()) {
 }
 
 func (n *stallingNode) Request(ctx context.Context, peer types.EdKey, request wire.Frame, handle func([]byte) error) error {
-	if request.Kind == wire.RequestChunks && peer[0] != 0 {
-		time.Sleep(50 * time.Millisecond) // The workers of peer 0 get their share.
-	}
-	if peer[0] != 0 || request.Kind != n.stalledKind {
+	if request.Kind != n.stalledKind || !n.stalledPeer.CompareAndSwap(nil, &peer) && *n.stalledPeer.Load() != peer {
 		return n.testNode.Request(ctx, peer, request, handle)
 	}
 	select {
@@ -53,7 +52,7 @@ func TestJoinIsNotHeldByAnEndlessResponse(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 			blocks := network.ExtendChain(network.Genesis, 21, true, network.MakeTransfers(1, nil, 1, 5)...)
 			server := newTestNode(t, network, chain.Options{}, blocks)
-			n := &stallingNode{&testNode{network: network, peers: []*testNode{server, server}}, kind, t}
+			n := &stallingNode{testNode: &testNode{network: network, peers: []*testNode{server, server}}, stalledKind: kind, t: t}
 			n.Core = New(Options{Chain: network.OpenChain(t, vfs.NewMem(), chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}), Environment: n})
 			if kind == wire.RequestAncestors { // The pinned header is requested in a task, and this test runs those in turn.
 				n.stalledKind = 0
