@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"reflect"
-	"sync"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/sec"
@@ -96,9 +95,9 @@ func (c *meteredConnection) OpenStream(ctx context.Context) (network.MuxedStream
 	if err != nil {
 		return nil, err
 	}
-	id := getStreamID(stream)
-	c.usage.chargeOpenedStream(id)
-	return &meteredStream{MuxedStream: stream, usage: c.usage, id: id}, nil
+	metered := newMeteredStream(stream, c.usage)
+	c.usage.chargeOpenedStream(metered)
+	return metered, nil
 }
 
 // AcceptStream applies maxStreamsPerConnection. If yamux did, the streams that it refuses would stay charged.
@@ -108,39 +107,10 @@ func (c *meteredConnection) AcceptStream() (network.MuxedStream, error) {
 		if err != nil {
 			return nil, err
 		}
-		metered := &meteredStream{MuxedStream: stream, usage: c.usage, id: getStreamID(stream)}
-		if c.usage.acceptStream(metered.id) {
+		metered := newMeteredStream(stream, c.usage)
+		if c.usage.acceptStream(metered) {
 			return metered, nil
 		}
 		_ = metered.Reset()
 	}
-}
-
-// meteredStream is charged until its owner closes or resets it, since it keeps its unread bytes also after the peer's reset.
-type meteredStream struct {
-	network.MuxedStream
-	usage *connectionUsage
-	id    uint32
-	// release runs once, because the peer may then reuse id.
-	release sync.Once
-}
-
-func (s *meteredStream) releaseStream() { s.release.Do(func() { s.usage.releaseStream(s.id) }) }
-
-func (s *meteredStream) Read(output []byte) (int, error) {
-	count, err := s.MuxedStream.Read(output)
-	s.usage.releaseBytes(s.id, int64(count))
-	return count, err
-}
-
-func (s *meteredStream) Close() error {
-	defer s.releaseStream()
-	return s.MuxedStream.Close()
-}
-
-func (s *meteredStream) Reset() error { return s.ResetWithError(0) }
-
-func (s *meteredStream) ResetWithError(code network.StreamErrorCode) error {
-	defer s.releaseStream()
-	return s.MuxedStream.ResetWithError(code)
 }

@@ -14,7 +14,9 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 type pipeConnection struct {
@@ -80,6 +82,30 @@ func TestUnreadStreamsCloseOnlyTheLargestConnectionOfTheirAccount(t *testing.T) 
 		if byteCount := budget.getUsage(1).Bytes; byteCount != 0 {
 			t.Errorf("usage=%d bytes without a stream, expected 0", byteCount)
 		}
+		sendWindows(smallRemote, 1)
+		waiting, err := small.AcceptStream()
+		fixture.CheckError(t, err)
 		_ = small.Close()
+		if stream.(*meteredStream).inner.Load() != nil || waiting.(*meteredStream).inner.Load() != nil {
+			t.Error("a stream that is no longer charged keeps its buffer, expected it to be dropped")
+		}
+	})
+}
+
+func TestIncompleteSessionFrameIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Network{transportBudget: newTransportBudget()}
+		reader, writer := io.Pipe()
+		n.transportBudget.addConnection(types.EdKey{}, socket.ParseSource("192.0.2.1:1"), writer)
+		go func() { _, _, _ = n.readSessionFrame(new(session), reader) }()
+		_, err := writer.Write([]byte{1, 0x80, 0, 0, wire.KindHello})
+		fixture.CheckError(t, err)
+		synctest.Wait()
+		chargedBytes := n.transportBudget.getUsage(1).Bytes
+		fixture.CheckError(t, writer.Close())
+		synctest.Wait()
+		if remainingBytes := n.transportBudget.getUsage(1).Bytes; chargedBytes != 0x8000 || remainingBytes != 0 {
+			t.Fatalf("usage=%d bytes during the frame and %d after it, expected 32768 and 0", chargedBytes, remainingBytes)
+		}
 	})
 }

@@ -185,7 +185,7 @@ func (n *Network) GetUsage() []bounded.Usage {
 		n.Book.GetUsage(memberCount),
 		bounded.NewUsage("waiting_streams", int(n.waitingStreamCount.Load()), maxWaitingStreams, initialStreamWindowBytes),
 		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), wire.ChunkFrameLimit+throttleBytes),
-		n.pending.GetUsage("peer_handshakes", (maxSessionStreams+1)*wire.DefaultFrameLimit),
+		n.pending.GetUsage("peer_handshakes", 2*wire.DefaultFrameLimit),
 		n.gossip.quota.getUsage(memberCount), n.transportBudget.getUsage(memberCount), n.scores.getUsage(), n.dialer.getUsage(),
 	}
 }

@@ -3,6 +3,7 @@ package p2p
 import (
 	"bufio"
 	"bytes"
+	"io"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
@@ -25,7 +26,7 @@ func (n *Network) readSession(stream network.Stream) {
 		return
 	}
 	for {
-		kind, payload, err := wire.ReadFrame(reader, wire.GetDefaultLimit)
+		kind, payload, err := n.readSessionFrame(s, reader)
 		switch {
 		case err != nil:
 		case kind == wire.KindHello && !hasHello:
@@ -74,6 +75,17 @@ func (n *Network) readSession(stream network.Stream) {
 			return
 		}
 	}
+}
+
+// readSessionFrame charges the frame's buffer while it fills, since strangers can leave thousands incomplete (NET-TRANSPORT-3).
+func (n *Network) readSessionFrame(s *session, reader io.Reader) (kind byte, payload []byte, err error) {
+	kind, length, err := wire.ReadFrameHeader(reader, wire.GetDefaultLimit)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer n.transportBudget.chargeBuffer(s.key, length)()
+	payload, err = wire.ReadNewPayload(reader, length)
+	return kind, payload, err
 }
 
 // handleReadError bans an authenticated peer for a malformed frame, and disconnects any other.

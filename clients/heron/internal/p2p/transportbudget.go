@@ -15,6 +15,9 @@ import (
 const (
 	// maxAccountBytes exceeds the full windows of the 16 requests of a state's download.
 	maxAccountBytes = 80 << 20
+	// maxUnauthenticatedBytes holds three streams for each pending connection. Under a flood of closed connections,
+	// their garbage makes the resident memory about three times as large (journal/heron-bounded-peers.md).
+	maxUnauthenticatedBytes = 40 << 20
 	// streamCostBytes covers a stream's structures and its handler's stack, and frameCostBytes a frame's entry in a buffer.
 	streamCostBytes = 12 << 10
 	frameCostBytes  = 64
@@ -52,6 +55,8 @@ type streamUsage struct {
 	// bufferBytes is the memory that holds unreadBytes.
 	unreadBytes, bufferBytes int64
 	isAccepted               bool
+	// owner is nil until the stream is accepted or opened.
+	owner *meteredStream
 }
 
 func newTransportBudget() *transportBudget {
@@ -78,8 +83,32 @@ func (b *transportBudget) setAccount(key types.EdKey, account uint64) {
 	b.enforceLimit(account)
 }
 
+// chargeBuffer charges the latest connection of key for a buffer of its reader, until release is called.
+func (b *transportBudget) chargeBuffer(key types.EdKey, byteCount int) (release func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	connections := b.connections[key]
+	if len(connections) == 0 {
+		return func() {}
+	}
+	c := connections[len(connections)-1]
+	c.addCost(int64(byteCount))
+	b.enforceLimit(c.account)
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if c.streams != nil {
+			c.addCost(-int64(byteCount))
+		}
+	}
+}
+
 func (b *transportBudget) enforceLimit(account uint64) {
-	for b.accountBytes[account] > maxAccountBytes {
+	limitBytes := int64(maxAccountBytes)
+	if account == unauthenticatedAccount {
+		limitBytes = maxUnauthenticatedBytes
+	}
+	for b.accountBytes[account] > limitBytes {
 		var candidates []*connectionUsage
 		sourceBytes := map[socket.Source]int64{}
 		for _, connections := range b.connections {
@@ -100,6 +129,11 @@ func (b *transportBudget) enforceLimit(account uint64) {
 
 func (b *transportBudget) removeConnection(c *connectionUsage) {
 	c.addCost(-c.costBytes)
+	for _, stream := range c.streams {
+		if stream.owner != nil {
+			stream.owner.inner.Store(nil)
+		}
+	}
 	c.streams = nil
 	b.connections[c.key] = slices.DeleteFunc(b.connections[c.key], func(other *connectionUsage) bool { return other == c })
 	if len(b.connections[c.key]) == 0 {
@@ -110,7 +144,7 @@ func (b *transportBudget) removeConnection(c *connectionUsage) {
 func (b *transportBudget) getUsage(memberCount int) bounded.Usage {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	usage := bounded.Usage{Name: "peer_streams", LimitBytes: maxAccountBytes * (memberCount + accountCount - types.MaxMembers)}
+	usage := bounded.Usage{Name: "peer_streams", LimitBytes: maxAccountBytes*(memberCount+1) + maxUnauthenticatedBytes}
 	for _, byteCount := range b.accountBytes {
 		usage.Bytes += int(byteCount)
 	}
@@ -148,21 +182,24 @@ func (c *connectionUsage) chargeFrame(id uint32, isSYN bool, dataBytes int64) (i
 	return c.streams != nil
 }
 
-func (c *connectionUsage) chargeOpenedStream(id uint32) {
+func (c *connectionUsage) chargeOpenedStream(opened *meteredStream) {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	c.addStream(id)
+	c.addStream(opened.id)
+	if stream := c.streams[opened.id]; stream != nil {
+		stream.owner = opened
+	}
 }
 
 // acceptStream reports whether the peer's stream is within maxStreamsPerConnection.
-func (c *connectionUsage) acceptStream(id uint32) bool {
+func (c *connectionUsage) acceptStream(accepted *meteredStream) bool {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	stream := c.streams[id]
+	stream := c.streams[accepted.id]
 	if stream == nil || c.acceptedCount == maxStreamsPerConnection {
 		return false
 	}
-	stream.isAccepted = true
+	stream.isAccepted, stream.owner = true, accepted
 	c.acceptedCount++
 	return true
 }
