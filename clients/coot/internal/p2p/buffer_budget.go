@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// maxOwnerBufferBytes bounds the streams and unread bytes of one member, of all unverified peers, and of all other connections.
-	maxOwnerBufferBytes = 48 << 20
+	// maxOwnerBufferBytes bounds the streams and unread bytes of one member, and of all unverified peers.
+	maxOwnerBufferBytes = 32 << 20
+	// maxUnauthenticatedBufferBytes is for all other connections. It has room for five streams on each of maxPendingPeers.
+	maxUnauthenticatedBufferBytes = 48 << 20
 	// The owners are compared with their limit after each bufferCheckBytes.
 	bufferCheckBytes = 1 << 20
 	// streamBytes is charged for a stream and its goroutine, and frameOverheadBytes for each buffered frame.
@@ -88,7 +90,11 @@ func (b *bufferBudget) enforceLimits() {
 	for _, connection := range slices.SortedFunc(maps.Keys(sizes), func(left, right *meteredConnection) int { return sizes[left] - sizes[right] }) {
 		owner := b.peers.getBufferOwner(connection.id)
 		ownerBytes[owner] += sizes[connection]
-		if ownerBytes[owner] > maxOwnerBufferBytes {
+		limitBytes := maxOwnerBufferBytes
+		if owner == unauthenticatedOwner {
+			limitBytes = maxUnauthenticatedBufferBytes
+		}
+		if ownerBytes[owner] > limitBytes {
 			connection.releaseAll()
 			go connection.Close()
 		}
