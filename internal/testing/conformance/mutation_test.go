@@ -60,7 +60,7 @@ func getMutants() map[string]mutant {
 		"member/own_handoffs_with_pin": newMutant(keepsForgedCheckpoint,
 			insertStatement("proof/point.go", "active := h.genesis", "if record.SetNumber > 0 { return nil }")),
 		"member/false_horizon":   newMutant(staysBehind, forceCondition("readiness/decision.go", "v.isWithin(v.Head.Justified, maxHorizonAgeSlots)")),
-		"member/repeated_blocks": newMutant(staysBehind, disableCondition("syncer/blocks.go", "!block.Header.Position.IsAfter(f.lastPosition)")),
+		"member/repeated_blocks": newMutant(staysBehind, noFetchIsSlow, disableCondition("syncer/blocks.go", "!block.Header.Position.IsAfter(f.lastPosition)")),
 		"member/first_peer": newMutant("the node announced is_ready",
 			forceCondition("readiness/decision.go", "v.hasRecentFinality()")),
 		"member/quarter_of_the_stake": newMutant("peers have no stake: state=ready", disableCondition("readiness/decision.go", "!v.IsAssumedSynced"),
