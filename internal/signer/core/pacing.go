@@ -94,7 +94,9 @@ func (c *Core) updatePacing(usable []*connection) {
 	})
 	p.latestImport.endMs = min(p.latestImport.endMs, c.now.MonotonicMs)
 	if imports := c.listImports(usable); len(imports) > 0 {
-		p.latestImport = slices.MinFunc(imports, func(a, b blockImport) int { return cmp.Or(a.position.Compare(b.position), cmp.Compare(b.endMs, a.endMs)) })
+		p.latestImport = slices.MinFunc(imports, func(a, b blockImport) int {
+			return cmp.Or(a.position.Compare(b.position), cmp.Compare(b.endMs, a.endMs))
+		})
 	}
 }
 

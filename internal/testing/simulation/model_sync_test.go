@@ -151,7 +151,7 @@ func (m *model) advanceSync() {
 	_, hasSynced := m.disk.Read("synced")
 	isNearClock := int64(m.getHead().Position.GetSlot()) >= m.getClockSlot()-2
 	hasWaited := m.getMonotonicMs() >= m.firstStatusMs+slotMs || m.defect == "does not wait a slot"
-	isCertified := isNearClock && int64(m.getHead().JustifiedPosition.GetSlot()) >= m.getClockSlot()-4
+	isCertified := isNearClock && int64(max(m.store.GetFinalizedHorizon().GetSlot(), 1)) >= m.getClockSlot()-1
 	if hasSynced {
 		vouchingMembers = append(vouchingMembers, m.environment.Peers[m.environment.Index].Member)
 	}
