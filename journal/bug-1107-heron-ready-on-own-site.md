@@ -8,6 +8,6 @@ Found by an independent test of recorded histories (model-labelled).
 
 **Fix.** It needs a finalized horizon of the clock slot or the one before. Otherwise the node settles for a slot and needs vouchers (SYNC-READY-2).
 
-**Test.** The `readiness` vectors and `sync/restarted_site` failed before. Fourteen unit tests of `core` had relied on the old row with chains that have no block proofs; their peers now vouch (`runUntilSettled`).
+**Test.** The `readiness` vectors and `sync/restarted_site` failed before. Seventeen unit tests of `core` had relied on the old row with chains that have no block proofs; the peers of fifteen now vouch, mostly through `runUntilSettled`, and the two of clock steps run in slot 1.
 
 **Cost.** A node without a recent block proof, as on every chain of protocol version 1, waits one more slot and needs vouchers with over a third of the stake. See [heron-bounded-peers.md](heron-bounded-peers.md).
