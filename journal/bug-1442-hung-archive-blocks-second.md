@@ -6,7 +6,7 @@
 
 **Cause.** Each query began with the first location, and waited 30 s for it.
 
-**Fix.** The location that answered after such a failure comes first from then on. A server that has timed out gets no request for a minute, which matters for blocks that no other has.
+**Fix.** The location that answered after such a failure comes first from then on. A server that has timed out gets no request for a minute, which matters for blocks that no other has. Since [1514](bug-1514-silent-file-hides-archive.md), that takes a timeout of its manifest.
 
 **Test.** `TestHangingServerCostsOneTimeout` in `sdk/archive` fails without either half. Its script passes, in 30 s.
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"strings"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ type Options struct {
 	GenesisRoot types.Root
 	// RootCAs verifies a server's certificate. Nil means the system's roots.
 	RootCAs *x509.CertPool
+	// Transport replaces the HTTP transport, and with it RootCAs.
+	Transport http.RoundTripper
 }
 
 // Archive reads one or more archives of a chain, and takes each answer from the first that has it. It is safe for concurrent use.
@@ -53,7 +56,20 @@ func (a *Archive) String() string {
 	return strings.Join(locations, ", ")
 }
 
-type firstIndexKey struct{}
+type (
+	firstIndexKey   struct{}
+	onlyLocationKey struct{}
+)
+
+// WithOnlyLocation returns a child of ctx whose queries skip every other location, and so never wait for one.
+func WithOnlyLocation(ctx context.Context, location string) context.Context {
+	return context.WithValue(ctx, onlyLocationKey{}, location)
+}
+
+func (s *source) isSkipped(ctx context.Context) bool {
+	location, exists := ctx.Value(onlyLocationKey{}).(string)
+	return exists && location != s.location
+}
 
 // ListSourceOrders yields a child of ctx for each location. A query with that context asks that location first.
 func (a *Archive) ListSourceOrders(ctx context.Context) iter.Seq[context.Context] {
@@ -71,6 +87,9 @@ func querySources[T any](ctx context.Context, a *Archive, query func(*source, *M
 	}
 	for offset := range a.sources {
 		index := (firstIndex + offset) % len(a.sources)
+		if a.sources[index].isSkipped(ctx) {
+			continue
+		}
 		result, err := querySource(ctx, a.sources[index], query)
 		if err == nil {
 			if failures != nil && !IsFileFailure(failures) {
@@ -88,6 +107,9 @@ func querySources[T any](ctx context.Context, a *Archive, query func(*source, *M
 // GetManifests returns the current manifests, which the caller must not modify. With an error, it returns the readable ones.
 func (a *Archive) GetManifests(ctx context.Context) (manifests []*Manifest, failures error) {
 	for _, source := range a.sources {
+		if source.isSkipped(ctx) {
+			continue
+		}
 		manifest, err := source.refreshManifest(ctx)
 		if err == nil {
 			manifests = append(manifests, manifest)

@@ -43,6 +43,8 @@ var (
 	ErrNotArchived = errors.New("the archive does not have it")
 	// ErrDamaged reports a file with a wrong size, form or checksum.
 	ErrDamaged = errors.New("the file is damaged")
+	// ErrUnavailable reports a failure of a server or of the connection to it, which says nothing about the file.
+	ErrUnavailable = errors.New("the server has not delivered it")
 	// ErrWrongChain reports a file of another genesis.
 	ErrWrongChain = errors.New("the file is of another chain")
 )

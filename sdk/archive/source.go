@@ -35,7 +35,7 @@ func newSource(location string, options Options) (*source, error) {
 	files, err := lru.New[FileEntry, *File](maxCachedFiles)
 	s := &source{location: location, genesisRoot: options.GenesisRoot, storage: directoryStorage(location), files: files}
 	if strings.Contains(location, "://") || location == "" {
-		s.storage, err = newHTTPStorage(location, options.RootCAs)
+		s.storage, err = newHTTPStorage(location, options)
 	}
 	return s, err
 }

@@ -2,9 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +14,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -31,8 +30,10 @@ const (
 	maxDownloadBytes = 4 << 30
 	// progressTimeout bounds the wait for each pageBytes of a response.
 	progressTimeout = 30 * time.Second
-	// suspensionTime after a progressTimeout, each request fails at once. A reader then gets on with its other sources.
-	suspensionTime = time.Minute
+	// suspensionTime after a progressTimeout, each request for that file fails at once. A reader then gets on with its other sources.
+	// The manifest's suspension applies to every file.
+	suspensionTime    = time.Minute
+	maxSuspendedFiles = 1024
 )
 
 var errNoProgress = fmt.Errorf("no progress in %s", progressTimeout)
@@ -44,8 +45,8 @@ type httpStorage struct {
 	pages     *lru.Cache[pageKey, filePage]
 	downloads *lru.Cache[FileEntry, filePage] // The finalizer of an evicted file closes it once no read uses it.
 	requests  singleflight.Group
-	// resumeTime ends the last suspension, unless it is nil.
-	resumeTime atomic.Pointer[time.Time]
+	// resumeTimes has the end of the last suspension, by file name.
+	resumeTimes *lru.Cache[string, time.Time]
 }
 
 // filePage is a part of a file with fileSize bytes.
@@ -59,7 +60,7 @@ type pageKey struct {
 	offset int64
 }
 
-func newHTTPStorage(baseURL string, rootCAs *x509.CertPool) (*httpStorage, error) {
+func newHTTPStorage(baseURL string, options Options) (*httpStorage, error) {
 	// The URL appears in errors and logs, so it must not be able to carry a secret.
 	if strings.ContainsAny(baseURL, "@?#") {
 		return nil, errors.New("an archive URL has a user name, a query or a fragment, expected http://HOST/PATH or https://HOST/PATH")
@@ -69,30 +70,53 @@ func newHTTPStorage(baseURL string, rootCAs *x509.CertPool) (*httpStorage, error
 	}
 	pages, pageError := lru.New[pageKey, filePage](maxCachedPages)
 	downloads, downloadError := lru.New[FileEntry, filePage](maxCachedDownloads)
+	resumeTimes, suspensionError := lru.New[string, time.Time](maxSuspendedFiles)
 	client := &http.Client{
-		Transport: &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS12},
+		Transport: cmp.Or[http.RoundTripper](options.Transport, &http.Transport{
+			TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12},
 			MaxIdleConnsPerHost: 8,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
-		},
+		}),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &httpStorage{baseURL: strings.TrimRight(baseURL, "/") + "/", client: client, pages: pages, downloads: downloads}, errors.Join(pageError, downloadError)
+	return &httpStorage{baseURL: strings.TrimRight(baseURL, "/") + "/", client: client, pages: pages, downloads: downloads, resumeTimes: resumeTimes},
+		errors.Join(pageError, downloadError, suspensionError)
 }
 
 // fetchRange requests length bytes at offset. getOutput gets the response, which may be the whole file instead, and returns where
 // to copy how many of its bytes. It is not called if the file ends before offset.
 func (h *httpStorage) fetchRange(ctx context.Context, name string, offset, length int64, getOutput func(*http.Response) (io.Writer, int64, error)) error {
-	if resumeTime := h.resumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
-		return fmt.Errorf("%w; the next request is in %s", errNoProgress, time.Until(*resumeTime).Round(time.Second))
+	for _, suspendedName := range []string{ManifestName, name} {
+		if resumeTime, _ := h.resumeTimes.Get(suspendedName); time.Now().Before(resumeTime) {
+			return fmt.Errorf("%w: %w for %s; the next request is in %s", ErrUnavailable, errNoProgress, suspendedName, time.Until(resumeTime).Round(time.Second))
+		}
 	}
+	err := h.sendRequest(ctx, name, offset, length, getOutput)
+	if errors.Is(err, errNoProgress) {
+		if name != ManifestName {
+			_, _ = h.readStart(ctx, ManifestName, 1) // Its timeout distinguishes a silent server from one silent file.
+		}
+		h.resumeTimes.Add(name, time.Now().Add(suspensionTime))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+// sendRequest is fetchRange without suspensions.
+func (h *httpStorage) sendRequest(
+	ctx context.Context, name string, offset, length int64, getOutput func(*http.Response) (io.Writer, int64, error),
+) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(progressTimeout, func() {
-		h.resumeTime.Store(new(time.Now().Add(suspensionTime)))
-		cancel(errNoProgress)
-	})
+	defer func() {
+		if err != nil && ctx.Err() != nil { // A transport need not return the cause.
+			err = context.Cause(ctx)
+		}
+	}()
+	timer := time.AfterFunc(progressTimeout, func() { cancel(errNoProgress) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, h.baseURL+name, nil)
 	if err != nil {

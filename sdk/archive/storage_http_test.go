@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,7 +30,7 @@ func TestRemoteFileIsReadAcrossPages(t *testing.T) {
 			}
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 		}))
-		storage, err := newHTTPStorage(server.URL, nil)
+		storage, err := newHTTPStorage(server.URL, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -59,7 +61,7 @@ func TestRemoteFileHasItsOwnSize(t *testing.T) {
 			}
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 		}))
-		storage, err := newHTTPStorage(server.URL, nil)
+		storage, err := newHTTPStorage(server.URL, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -107,4 +109,33 @@ func TestHangingServerCostsOneTimeout(t *testing.T) {
 			t.Errorf("wait_time=%s, expected %s", waitTime, progressTimeout)
 		}
 	})
+}
+
+// silentFileTransport never answers for a block file, and serves each other name.
+type silentFileTransport struct{}
+
+func (silentFileTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, ".blocks") {
+		return hangingTransport{}.RoundTrip(request)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader([]byte{1}))}, nil
+}
+
+func TestTimeoutSuspendsTheServerOnlyIfItsManifestIsSilentToo(t *testing.T) {
+	for transport, isServerSilent := range map[http.RoundTripper]bool{silentFileTransport{}: false, hangingTransport{}: true} {
+		synctest.Test(t, func(t *testing.T) {
+			storage, err := newHTTPStorage("http://archive.invalid", Options{Transport: transport})
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, firstError := storage.readStart(t.Context(), seedRange.GetFileName(), 1)
+			startTime := time.Now()
+			_, secondError := storage.readStart(t.Context(), seedRange.GetFileName(), 1)
+			_, otherError := storage.readStart(t.Context(), seedRange.GetIndexCopyName(), 1)
+			if firstError == nil || secondError == nil || (otherError != nil) != isServerSilent || time.Since(startTime) > 0 {
+				t.Errorf("is_server_silent=%t: errors=%v, %v and %v after %s, expected no second wait, and the other file unless the server is silent",
+					isServerSilent, firstError, secondError, otherError, time.Since(startTime))
+			}
+		})
+	}
 }
