@@ -24,6 +24,7 @@ The alternatives were judged by reasoning, and not built.
 - Of 400 seeds, three stopped the feed at the same kind of seam (`listBlocksAfterSlot`). Three more lost blocks because the first archive's record stretched a file over a damaged block. These six are now fixed seeds. A reader still cannot cross whole empty slots that no source lists; an export can.
 - Continuing after every failure made a hung server cost 30 s for each attempt. Hence the suspension of 1442.
 - The first test of `exportRetainedBlocks` passed without it, because its archive was not slow enough.
+- Interleaving new blocks between old files was not enough, and the suspension was too wide. The property test had no slow or silent source. See [1517](bug-1517-slow-archive-stops-new-files.md) and [1514](bug-1514-silent-file-hides-archive.md).
 
 ## Size
 

@@ -12,6 +12,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -35,20 +37,28 @@ const (
 )
 
 // directory is an archive that this process has locked. A file gets its name once it is durable, and is listed afterwards.
+// Files with different ranges may be written concurrently.
 type directory struct {
-	path     string
-	logger   *slog.Logger
-	lock     *flock.Flock
+	path        string
+	genesisRoot types.Root
+	logger      *slog.Logger
+	lock        *flock.Flock
+	// creationMutex keeps a writer from using a new subdirectory before it is durable.
+	creationMutex sync.Mutex
+
+	mutex    sync.Mutex // Guards the next fields after openDirectory.
 	manifest archive.Manifest
 	// isChanged is set while the manifest differs from the one that was written at writeTime.
 	isChanged bool
 	writeTime time.Time
-	// scrubIndex is that of the next file whose checksums are verified.
+
+	// scrubIndex is that of the next file whose checksums are verified. Only one goroutine scrubs.
 	scrubIndex int
 }
 
 func openDirectory(ctx context.Context, path string, genesisRoot types.Root, logger *slog.Logger) (*directory, error) {
-	d := &directory{path: path, logger: logger, lock: flock.New(filepath.Join(path, lockName)), manifest: archive.Manifest{GenesisRoot: genesisRoot}}
+	d := &directory{path: path, genesisRoot: genesisRoot, logger: logger, lock: flock.New(filepath.Join(path, lockName))}
+	d.manifest.GenesisRoot = genesisRoot
 	if err := createDirectories(path); err != nil {
 		return nil, err
 	}
@@ -83,7 +93,7 @@ func (d *directory) recoverFiles(ctx context.Context) error {
 	encoded, err := os.ReadFile(manifestPath)
 	var manifest *archive.Manifest
 	if err == nil {
-		manifest, err = archive.DecodeManifest(encoded, d.manifest.GenesisRoot)
+		manifest, err = archive.DecodeManifest(encoded, d.genesisRoot)
 	}
 	switch {
 	case err == nil:
@@ -107,7 +117,7 @@ func (d *directory) recoverFiles(ctx context.Context) error {
 	if err := d.adoptFiles(ctx); err != nil {
 		return err
 	}
-	return d.writeManifest()
+	return d.writeManifest(0)
 }
 
 // adoptFiles compares the manifest with the names and the sizes of the block files.
@@ -162,7 +172,7 @@ func (d *directory) inspectFile(fileRange archive.Range, isComplete bool) (archi
 		return entry, err
 	}
 	entry.Size = uint64(info.Size())
-	file, err := archive.ReadFile(content, entry, d.manifest.GenesisRoot)
+	file, err := archive.ReadFile(content, entry, d.genesisRoot)
 	if err != nil {
 		return entry, err
 	}
@@ -197,6 +207,8 @@ func (d *directory) checkFile(listed archive.FileEntry) (isIntact bool) {
 
 // putEntry lists a file, which is damaged if it has a failure.
 func (d *directory) putEntry(entry archive.FileEntry, failure error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	entry.IsDamaged = failure != nil
 	if d.manifest.HasFile(entry) {
 		return
@@ -211,14 +223,35 @@ func (d *directory) putEntry(entry archive.FileEntry, failure error) {
 	}
 }
 
+// getManifest returns a copy of the manifest, whose files are durable.
+func (d *directory) getManifest() *archive.Manifest {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	manifest := d.manifest
+	manifest.Files = slices.Clone(manifest.Files)
+	return &manifest
+}
+
+func (d *directory) getEnd() types.Position {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.manifest.GetEnd()
+}
+
+func (d *directory) findNextRange(position types.Position) (_ archive.Range, exists bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.manifest.FindNextRange(position)
+}
+
 // isGapEmpty reports whether the block after gap is the child of the one before it, by the manifest that was last written.
 func (d *directory) isGapEmpty(ctx context.Context, gap archive.Range) bool {
-	stored, err := archive.Open([]string{d.path}, archive.Options{GenesisRoot: d.manifest.GenesisRoot})
+	stored, err := archive.Open([]string{d.path}, archive.Options{GenesisRoot: d.genesisRoot})
 	if err != nil {
 		return false
 	}
 	headers, err := stored.GetHeaders(ctx, gap.End, 1)
-	if err == nil && headers[0].Header.ParentRoot != d.manifest.GenesisRoot {
+	if err == nil && headers[0].Header.ParentRoot != d.genesisRoot {
 		_, err = stored.GetAncestorHeader(ctx, headers[0].Header.ParentRoot, gap.From)
 	}
 	return err == nil
@@ -227,15 +260,18 @@ func (d *directory) isGapEmpty(ctx context.Context, gap archive.Range) bool {
 // scrubFiles verifies the checksums of the next files, until it has read maxBytes or every file.
 func (d *directory) scrubFiles(ctx context.Context, maxBytes uint64) {
 	var readBytes uint64
-	for count := 0; count < len(d.manifest.Files) && readBytes < maxBytes && ctx.Err() == nil; count++ {
-		d.scrubIndex = (d.scrubIndex + 1) % len(d.manifest.Files)
-		entry := d.manifest.Files[d.scrubIndex]
+	files := d.getManifest().Files
+	for count := 0; count < len(files) && readBytes < maxBytes && ctx.Err() == nil; count++ {
+		d.scrubIndex = (d.scrubIndex + 1) % len(files)
+		entry := files[d.scrubIndex]
 		d.checkFile(entry)
 		readBytes += entry.Size
 	}
 }
 
 func (d *directory) createPendingFile(name string) (*renameio.PendingFile, error) {
+	d.creationMutex.Lock()
+	defer d.creationMutex.Unlock()
 	path := filepath.Join(d.path, name)
 	if err := createDirectories(filepath.Dir(path)); err != nil {
 		return nil, err
@@ -270,8 +306,11 @@ func (d *directory) writeContent(name string, content []byte) error {
 	})
 }
 
-func (d *directory) writeManifest() error {
-	if !d.isChanged {
+// writeManifest leaves a stored manifest that is current, or younger than minAge.
+func (d *directory) writeManifest(minAge time.Duration) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isChanged || time.Since(d.writeTime) < minAge {
 		return nil
 	}
 	err := d.writeContent(archive.ManifestName, d.manifest.Encode())
@@ -281,15 +320,14 @@ func (d *directory) writeManifest() error {
 
 // addFile lists a file that writeFile has written, and the handoffs that its record needs.
 func (d *directory) addFile(fileRange archive.Range, handoffs types.Handoffs) error {
-	d.putEntry(d.inspectFile(fileRange, false))
 	d.putHandoffs(handoffs)
-	if time.Since(d.writeTime) < manifestInterval {
-		return nil
-	}
-	return d.writeManifest()
+	d.putEntry(d.inspectFile(fileRange, false))
+	return d.writeManifest(manifestInterval)
 }
 
 func (d *directory) putHandoffs(handoffs types.Handoffs) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if len(handoffs.Records) > len(d.manifest.Handoffs.Records) {
 		d.manifest.Handoffs, d.isChanged = handoffs, true
 	}

@@ -23,6 +23,8 @@ type filePlan struct {
 	// record is nil if the node has none for the last block of a gap. The next file then proves that block.
 	record   *types.FinalizedRecord
 	handoffs types.Handoffs
+	// groups have the key of each proposer.
+	groups []types.Group
 }
 
 // planFile has the parameters of exportFile.
@@ -63,19 +65,21 @@ func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.R
 			return plan, fmt.Errorf("%s: %w with position=%d and root=%s", client.URL(), sdk.ErrConflictingBlock, source.Position, source.Root())
 		}
 	}
-	return plan, e.refreshGroups(ctx, client, plan.End)
+	plan.groups, err = e.getGroups(ctx, client, plan.End)
+	return plan, err
 }
 
-// refreshGroups learns the key of each proposer before end.
-func (e *Exporter) refreshGroups(ctx context.Context, client *sdk.Client, end types.Position) error {
-	if !e.groupsPosition.GetSuccessor().IsBefore(end) {
-		return nil
+// getGroups returns the groups of a finalized state that follows every block before end.
+func (e *Exporter) getGroups(ctx context.Context, client *sdk.Client, end types.Position) ([]types.Group, error) {
+	if core := e.finalizedCore.Load(); core != nil && !core.Position.GetSuccessor().IsBefore(end) {
+		return core.Groups, nil
 	}
 	state, err := e.verifier.GetFinalizedManifest(ctx, client)
-	if err == nil {
-		e.groups, e.groupsPosition = state.Core.Groups, state.Core.Position
+	if err != nil {
+		return nil, err
 	}
-	return err
+	e.finalizedCore.Store(&state.Core)
+	return state.Core.Groups, nil
 }
 
 // writeBlockFile tells the failures of the node from those of the disk.
@@ -83,7 +87,7 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checker := blockChecker{genesisRoot: e.options.Chain.GenesisRoot, proposerKeys: map[uint64]types.BLSKey{}}
-	for groupID, group := range e.groups {
+	for groupID, group := range plan.groups {
 		checker.proposerKeys[uint64(groupID)] = group.PublicKey
 	}
 	blocks := readBlocks(len(plan.ids), func(index int) (*types.SignedBlock, error) {
@@ -113,13 +117,7 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 	case err != nil:
 		return nil, err
 	}
-	if err := e.directory.addFile(plan.Range, plan.handoffs); err != nil {
-		return nil, err
-	}
-	if !e.directory.isChanged {
-		e.publishStatus()
-	}
-	return nil, nil
+	return nil, e.directory.addFile(plan.Range, plan.handoffs)
 }
 
 // readBlocks yields the blocks that readBlock returns for the indices below count, in order. It calls readBlock concurrently.

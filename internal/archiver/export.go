@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -30,7 +29,7 @@ var endOfChain = types.NewPlainPosition(types.SegmentBase - 1)
 // Options configures an Exporter.
 type Options struct {
 	Chain consensus.Chain
-	// Nodes has a Verifier. Its Archive should include Path, whose blocks link the later ones.
+	// Nodes has a Verifier. Its Archive should have Path as a location, whose blocks link the later ones.
 	Nodes *sdk.Pool
 	Path  string
 	// FromSlot is the first slot that the archive should have.
@@ -47,14 +46,11 @@ type Exporter struct {
 	options   Options
 	verifier  *sdk.Verifier
 	directory *directory
-	// from and last are the requested positions. last is that of the latest ExportUntil without an error.
-	from, last types.Position
-	status     atomic.Pointer[Status]
-	// groups are those of the finalized state at groupsPosition.
-	groups         []types.Group
-	groupsPosition types.Position
-	// retainedDueTime is that of the next exportRetainedBlocks, and zero outside FollowChain.
-	retainedDueTime time.Time
+	// from and last are the requested positions. last is that of the latest export without an error.
+	from types.Position
+	last atomic.Pointer[types.Position]
+	// finalizedCore caches the result of getGroups.
+	finalizedCore atomic.Pointer[types.StateCore]
 }
 
 // Open creates or resumes the archive. The caller closes it.
@@ -66,7 +62,7 @@ func Open(ctx context.Context, options Options) (*Exporter, error) {
 	}
 	directory.scrubFiles(ctx, options.ScrubBytes)
 	e := &Exporter{options: options, verifier: options.Nodes.GetVerifier(), directory: directory, from: types.NewPlainPosition(max(options.FromSlot, 1))}
-	e.publishStatus()
+	e.last.Store(&types.Position{})
 	return e, nil
 }
 
@@ -74,21 +70,16 @@ func Open(ctx context.Context, options Options) (*Exporter, error) {
 func (e *Exporter) Close() error { return e.directory.lock.Close() }
 
 // GetStatus describes the files that are durable.
-func (e *Exporter) GetStatus() Status { return *e.status.Load() }
+func (e *Exporter) GetStatus() Status { return e.buildStatus(*e.last.Load()) }
 
 func (e *Exporter) buildStatus(last types.Position) Status {
-	return newStatus(&e.directory.manifest, e.from, last)
+	return newStatus(e.directory.getManifest(), e.from, last)
 }
 
-func (e *Exporter) publishStatus() { e.status.Store(new(e.buildStatus(e.last))) }
-
-func (e *Exporter) commitManifest() error {
-	e.publishStatus()
-	return e.directory.writeManifest()
-}
+func (e *Exporter) commitManifest() error { return e.wrapDiskError(e.directory.writeManifest(0)) }
 
 func (e *Exporter) getNextPosition() types.Position {
-	return types.MaxPosition(e.from, e.directory.manifest.GetEnd())
+	return types.MaxPosition(e.from, e.directory.getEnd())
 }
 
 // errWrite is a failure of the archive's disk, which no other source avoids.
@@ -97,20 +88,45 @@ var errWrite = errors.New("cannot write")
 // ExportUntil exports the blocks up to the finalized one at last. Those that no source serves become a gap of the Status.
 // That is an error only if the sources fail for another reason than missing history.
 func (e *Exporter) ExportUntil(ctx context.Context, last types.Position) error {
+	failure := e.exportRetainedBlocks(ctx, last)
+	if !errors.Is(failure, errWrite) { // Only an archive may have the last blocks.
+		failure = selectFailure(failure, e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last))
+	}
+	err := e.completeArchive(ctx, last, failure)
+	if err == nil {
+		e.last.Store(&last)
+	}
+	return err
+}
+
+// exportRetainedBlocks appends the blocks up to last that the nodes serve, because they will prune them. It waits for no other
+// archive, and leaves the earlier blocks to repairFiles.
+func (e *Exporter) exportRetainedBlocks(ctx context.Context, last types.Position) error {
 	if err := e.commitManifest(); err != nil {
 		return err
 	}
-	failure := e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last)
+	from, history := e.getNextPosition(), e.options.Nodes.GetNodeHistory(ctx)
+	// A stale node's blocks can wait. A node's range is unproved, so one that starts at or after last hides no other.
+	if history.EarliestNodeSlot < last.GetSlot() {
+		from = types.MaxPosition(from, types.NewPlainPosition(history.EarliestNodeSlot))
+	} else if next, exists := history.FindNextAvailable(from); exists && !next.From.IsAfter(last) {
+		from = next.From
+	}
+	failure := e.exportRange(archive.WithOnlyLocation(ctx, e.options.Path), archive.Range{From: from, End: endOfChain}, last)
+	return selectFailure(failure, e.commitManifest())
+}
+
+// completeArchive repairs the archive and its handoffs. It returns the error of ExportUntil, whose earlier steps have had failure.
+func (e *Exporter) completeArchive(ctx context.Context, last types.Position, failure error) error {
 	err := e.commitManifest()
 	if err == nil && !errors.Is(failure, errWrite) {
 		failure = selectFailure(failure, e.repairFiles(ctx))
 		err = e.restoreHandoffs(ctx, last)
 	}
-	if failure != nil && !errors.Is(failure, sdk.ErrHistoryUnavailable) && e.buildStatus(last).CheckComplete() != nil {
-		return errors.Join(failure, err, e.commitManifest())
-	}
-	e.last = last
 	if failure != nil && e.buildStatus(last).CheckComplete() != nil {
+		if !errors.Is(failure, sdk.ErrHistoryUnavailable) {
+			return errors.Join(failure, err, e.commitManifest())
+		}
 		e.options.Logger.Warn("no source serves some blocks", "error", failure)
 	}
 	return errors.Join(err, e.commitManifest())
@@ -136,13 +152,12 @@ func rankFailure(failure error) int {
 }
 
 // repairFiles replaces the damaged files and fills the gaps, as far as the sources serve their blocks.
+// It writes only before the end of the last file, and so may run during exportRetainedBlocks.
 func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
-	manifest := &e.directory.manifest
-	for _, entry := range slices.Clone(manifest.Files) {
+	for _, entry := range e.directory.getManifest().Files {
 		if !entry.IsDamaged || e.directory.checkFile(entry) { // An operator may have put a copy there.
 			continue
 		}
-		e.exportRetainedBlocks(ctx)
 		_, err := e.exportFile(ctx, entry.Range, entry.Range.GetLast(), true)
 		if err == nil {
 			e.options.Logger.Info("replaced a missing or damaged file", "file", entry.Range.GetFileName())
@@ -151,7 +166,7 @@ func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
 			return failure
 		}
 	}
-	listGaps := func() []archive.Range { return manifest.ListGaps(e.from, types.Position{}) }
+	listGaps := func() []archive.Range { return e.directory.getManifest().ListGaps(e.from, types.Position{}) }
 	for attempted := []archive.Range(nil); !slices.Equal(attempted, listGaps()); { // A new file can prove the blocks before it.
 		attempted = listGaps()
 		for _, gap := range attempted {
@@ -166,7 +181,7 @@ func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
 // fillGap needs no source for a gap without a block, as between two sources of which one ends within a slot.
 func (e *Exporter) fillGap(ctx context.Context, gap archive.Range) error {
 	if err := e.commitManifest(); err != nil {
-		return e.wrapDiskError(err)
+		return err
 	}
 	if !e.directory.isGapEmpty(ctx, gap) {
 		return e.exportRange(ctx, gap, gap.End)
@@ -177,7 +192,7 @@ func (e *Exporter) fillGap(ctx context.Context, gap archive.Range) error {
 
 // restoreHandoffs adds those of the adopted files, which an earlier process may not have listed.
 func (e *Exporter) restoreHandoffs(ctx context.Context, last types.Position) error {
-	if len(e.directory.manifest.Files) == 0 {
+	if e.directory.getEnd() == archive.FirstPosition {
 		return nil
 	}
 	handoffs, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.Handoffs, error) {
@@ -198,8 +213,7 @@ func (e *Exporter) restoreHandoffs(ctx context.Context, last types.Position) err
 // It continues after them, because waiting would let the nodes prune later blocks too.
 func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.Position) (failure error) {
 	for {
-		e.exportRetainedBlocks(ctx)
-		if next, exists := e.directory.manifest.FindNextRange(r.From); exists {
+		if next, exists := e.directory.findNextRange(r.From); exists {
 			r.End = types.MinPosition(r.End, next.From)
 		}
 		if r.IsEmpty() || r.From.IsAfter(last) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ type fixture struct {
 	staleNode *fixture
 	// refusalDelay precedes each answer that history is pruned.
 	refusalDelay time.Duration
+	// archiveTransport, unless nil, serves the archives' URLs.
+	archiveTransport http.RoundTripper
 }
 
 const (
@@ -90,7 +93,7 @@ func (f *fixture) pruneBefore(slot uint64) {
 
 func (f *fixture) openArchive(locations ...string) *archive.Archive {
 	f.t.Helper()
-	source, err := archive.Open(locations, archive.Options{GenesisRoot: f.GenesisRoot})
+	source, err := archive.Open(locations, archive.Options{GenesisRoot: f.GenesisRoot, Transport: f.archiveTransport})
 	f.requireNoError(err)
 	return source
 }
@@ -182,6 +185,12 @@ func (f *fixture) readManifest() *archive.Manifest {
 
 func (f *fixture) getFileName(index int) string {
 	return f.readManifest().Files[index].Range.GetFileName()
+}
+
+func (f *fixture) unlistFile(index int) {
+	manifest := f.readManifest()
+	manifest.Files = slices.Delete(manifest.Files, index, index+1)
+	f.writeFile(archive.ManifestName, manifest.Encode())
 }
 
 func (f *fixture) flipBit(name string, offset int) {

@@ -2,61 +2,84 @@ package archiver
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
-	"puddlewick.example/puddlewick/sdk/archive"
 )
 
 // FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
+// Repairs run concurrently, so a large, slow or forged archive delays no block that the nodes will prune.
 func (e *Exporter) FollowChain(ctx context.Context) {
+	repairRequests := make(chan struct{}, 1)
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	defer close(repairRequests)
+	repairs.Go(func() {
+		for range repairRequests {
+			e.repairUntilDone(ctx)
+		}
+	})
 	for isPending := true; ctx.Err() == nil; {
 		finalized, err := e.findFinalizedPosition(ctx)
 		if err == nil && (isPending || !finalized.IsBefore(e.getFileTarget(e.getNextPosition()))) {
-			e.scheduleRetainedBlocks()
-			err = e.ExportUntil(ctx, e.getLastFileTarget(finalized))
-			e.reportStatus()
-			e.directory.scrubFiles(ctx, followScrubBytes)
+			err = e.exportDueFiles(ctx, finalized)
 			isPending = err != nil
+			select {
+			case repairRequests <- struct{}{}:
+			default: // One is queued.
+			}
 		}
-		if err != nil && ctx.Err() == nil {
-			e.options.Logger.Warn("retrying the export", "error", err)
-		}
-		_ = sdk.Sleep(ctx, max(e.getSlotDuration(), sdk.PollInterval, sdk.GetRetryAfter(err))) // The loop tests ctx.
+		e.waitForNextAttempt(ctx, err)
 	}
 }
 
-func (e *Exporter) getSlotDuration() time.Duration {
-	return time.Duration(e.options.Chain.Config.SlotDurationMs) * time.Millisecond
+// exportDueFiles returns no error for blocks that the nodes lack. They become a gap.
+func (e *Exporter) exportDueFiles(ctx context.Context, finalized types.Position) error {
+	last := e.getLastFileTarget(finalized)
+	err := e.exportRetainedBlocks(ctx, last)
+	if errors.Is(err, sdk.ErrHistoryUnavailable) && !e.getNextPosition().IsAfter(last) { // repairFiles needs a file after the gap.
+		err = e.exportRetainedBlocks(ctx, finalized)
+	}
+	if err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		return err
+	}
+	e.last.Store(&last)
+	status := e.GetStatus()
+	e.options.Logger.Info("exported", "slot", status.GetLastSlot(), "files", status.FileCount, "bytes", status.ByteCount)
+	return nil
+}
+
+// repairUntilDone ends when the archive lacks only what no source serves, or with ctx.
+func (e *Exporter) repairUntilDone(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := e.completeArchive(ctx, *e.last.Load(), nil)
+		if err := e.GetStatus().CheckComplete(); err != nil && ctx.Err() == nil {
+			e.options.Logger.Error("history is missing", "error", err)
+		}
+		e.directory.scrubFiles(ctx, followScrubBytes)
+		if err == nil {
+			return
+		}
+		e.waitForNextAttempt(ctx, err)
+	}
+}
+
+// waitForNextAttempt logs err, unless it is nil, and sleeps for a slot.
+func (e *Exporter) waitForNextAttempt(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		e.options.Logger.Warn("retrying the export", "error", err)
+	}
+	slotDuration := time.Duration(e.options.Chain.Config.SlotDurationMs) * time.Millisecond
+	_ = sdk.Sleep(ctx, max(slotDuration, sdk.PollInterval, sdk.GetRetryAfter(err))) // The caller tests ctx.
 }
 
 // getLastFileTarget returns the target of the last file that is due.
 func (e *Exporter) getLastFileTarget(finalized types.Position) types.Position {
 	slot := finalized.GetSlot()
 	return types.NewPlainPosition(slot - slot%e.options.FileSlots)
-}
-
-func (e *Exporter) scheduleRetainedBlocks() {
-	e.retainedDueTime = time.Now().Add(time.Duration(e.options.FileSlots) * e.getSlotDuration())
-}
-
-// exportRetainedBlocks interrupts the work on earlier blocks once in the time of a file, to store those that the nodes will prune.
-// A large, slow or forged archive then loses none of them.
-func (e *Exporter) exportRetainedBlocks(ctx context.Context) {
-	if e.retainedDueTime.IsZero() || time.Now().Before(e.retainedDueTime) {
-		return
-	}
-	e.retainedDueTime = time.Time{} // exportRange calls this function too.
-	defer e.scheduleRetainedBlocks()
-	finalized, err := e.findFinalizedPosition(ctx)
-	if earliestSlot := e.options.Nodes.GetNodeHistory(ctx).EarliestNodeSlot; err == nil && earliestSlot <= finalized.GetSlot() {
-		from := types.MaxPosition(e.getNextPosition(), types.NewPlainPosition(earliestSlot))
-		err = e.exportRange(ctx, archive.Range{From: from, End: endOfChain}, e.getLastFileTarget(finalized))
-	}
-	if err != nil && ctx.Err() == nil {
-		e.options.Logger.Warn("retrying the export of the latest blocks", "error", err)
-	}
 }
 
 // findFinalizedPosition asks several nodes, because one that is stuck behind gives no error.
@@ -69,12 +92,4 @@ func (e *Exporter) findFinalizedPosition(ctx context.Context) (types.Position, e
 		return e.verifier.GetFinalizedHeader(ctx, client)
 	})
 	return types.MaxPosition(finalized.Position, sample.HighestPosition), err
-}
-
-func (e *Exporter) reportStatus() {
-	status := e.GetStatus()
-	e.options.Logger.Info("exported", "slot", status.GetLastSlot(), "files", status.FileCount, "bytes", status.ByteCount)
-	if err := status.CheckComplete(); err != nil {
-		e.options.Logger.Error("history is missing", "error", err)
-	}
 }

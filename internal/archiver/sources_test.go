@@ -1,28 +1,34 @@
 package archiver_test
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"puddlewick.example/puddlewick/internal/archiver"
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/archive"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
-const (
-	sourceSeedCount = 40
-	// The chain has sourceRoundCount rounds, of which the stale node has staleRoundCount.
-	sourceRoundCount, staleRoundCount = 6, 3
-)
+var sourceSeedCount = flag.Uint64("source-seeds", 40, "the number of random source sets")
+
+// The chain has sourceRoundCount rounds, of which the stale node has staleRoundCount.
+const sourceRoundCount, staleRoundCount = 6, 3
 
 // advanceRound finalizes three slots, of which one has several segments.
 func (f *fixture) advanceRound() {
@@ -73,9 +79,7 @@ func (s *sourceSet) addArchive(original *fixture, random *rand.Rand) {
 		case "none":
 			intact = entry.Range
 		case "unlisted":
-			manifest := f.readManifest()
-			manifest.Files = slices.Delete(manifest.Files, index, index+1)
-			f.writeFile(archive.ManifestName, manifest.Encode())
+			f.unlistFile(index)
 		case "missing":
 			f.requireNoError(os.Remove(filepath.Join(f.path, name)))
 		case "unreadable":
@@ -104,6 +108,35 @@ func (s *sourceSet) addArchive(original *fixture, random *rand.Rand) {
 	s.locations = append(s.locations, f.path)
 }
 
+// serveArchives puts the archives behind a server with a random latency, which never answers for a missing or unreadable block file.
+func (s *sourceSet) serveArchives(f *fixture, random *rand.Rand) {
+	latency := []time.Duration{0, time.Second, 20 * time.Second}[random.IntN(3)]
+	f.archiveTransport = archiveServer(func(path string) time.Duration {
+		if info, err := os.Stat(path); strings.HasSuffix(path, ".blocks") && (err != nil || info.IsDir()) {
+			return time.Hour
+		}
+		return latency
+	})
+	for index, path := range s.locations {
+		s.locations[index] = archiveServerURL + path
+	}
+	s.description += fmt.Sprintf("server with latency=%s and silent files", latency)
+}
+
+const archiveServerURL = "http://archive.invalid"
+
+// archiveServer serves the local file with the path of the URL, after the delay that it returns for that path.
+type archiveServer func(path string) time.Duration
+
+func (getDelay archiveServer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := sdk.Sleep(request.Context(), getDelay(request.URL.Path)); err != nil {
+		return nil, err
+	}
+	recorder := httptest.NewRecorder()
+	http.ServeFile(recorder, request, request.URL.Path)
+	return recorder.Result(), nil
+}
+
 func (f *fixture) listPositions(entry archive.FileEntry) (positions []types.Position) {
 	f.requireNoError(f.openArchive(f.path).VisitFile(f.t.Context(), entry, func(file *archive.File, _ io.ReaderAt) error {
 		for _, block := range file.Blocks {
@@ -121,10 +154,10 @@ func newStaleFixture(t *testing.T) *fixture {
 
 func listSourceSeeds() []uint64 {
 	seeds := []uint64{156, 158, 202, 238, 251, 326} // These have two sources that meet within a slot, or records of different blocks.
-	for seed := range uint64(sourceSeedCount) {
+	for seed := range *sourceSeedCount {
 		seeds = append(seeds, seed)
 	}
-	return seeds
+	return slices.Compact(slices.Sorted(slices.Values(seeds)))
 }
 
 // forEachSourceSet runs check with the sources of each seed.
@@ -146,7 +179,8 @@ func forEachSourceSet(t *testing.T, check func(f *fixture, sources *sourceSet)) 
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random, sources := rand.New(rand.NewPCG(seed, 0)), &sourceSet{}
-				f.t, other.t, f.staleNode = t, t, nil
+				f.t, other.t, f.staleNode, f.archiveTransport = t, t, nil, nil
+				f.log.Reset()
 				sources.addNode(f, random)
 				if random.IntN(2) == 0 {
 					f.staleNode = stale
@@ -155,8 +189,12 @@ func forEachSourceSet(t *testing.T, check func(f *fixture, sources *sourceSet)) 
 				for _, original := range []*fixture{f, other}[:min(random.IntN(5), 2)] {
 					sources.addArchive(original, random)
 				}
+				if random.IntN(3) > 0 {
+					sources.serveArchives(f, random)
+				}
 				t.Log(sources.description)
 				check(f, sources)
+				time.Sleep(time.Hour) // A shared request outlives its callers.
 			})
 		})
 	}
@@ -165,6 +203,7 @@ func forEachSourceSet(t *testing.T, check func(f *fixture, sources *sourceSet)) 
 func TestExportStoresEveryBlockThatASourceServes(t *testing.T) {
 	forEachSourceSet(t, func(f *fixture, sources *sourceSet) {
 		output := &fixture{Network: f.Network, t: f.t, path: filepath.Join(f.t.TempDir(), "output")}
+		f.schedulePruning()
 		status, err := f.exportTo(output.path, sources.locations...)
 		files, isComplete := output.readManifest().Files, true
 		for _, snapshot := range f.GetFinalizedChain()[1:] {
@@ -178,6 +217,45 @@ func TestExportStoresEveryBlockThatASourceServes(t *testing.T) {
 		result := f.verifyArchive(output.path)
 		if (errors.Join(err, status.CheckComplete()) == nil) != isComplete || (result.CheckComplete() == nil) != isComplete || len(result.Failures) > 0 {
 			f.t.Errorf("status=%+v error=%v verification=%+v, expected is_complete=%t and no failure", status, err, result, isComplete)
+		}
+	})
+}
+
+// schedulePruning makes the node prune all but its last slot after the time of one file.
+func (f *fixture) schedulePruning() {
+	time.AfterFunc(fileSlots*time.Second, func() { f.pruneBefore(f.GetFinalizedPosition().GetSlot()) })
+}
+
+// runFollow returns the status once isDone is true, or after a day.
+func (f *fixture) runFollow(path string, isDone func(archiver.Status) bool, otherLocations ...string) archiver.Status {
+	exporter, err := f.openExporter(path, otherLocations...)
+	f.requireNoError(err)
+	defer exporter.Close()
+	ctx, cancel := context.WithTimeout(f.t.Context(), 24*time.Hour)
+	go func() {
+		defer cancel()
+		for sdk.Sleep(ctx, time.Second) == nil && !isDone(exporter.GetStatus()) {
+		}
+	}()
+	startTime := time.Now()
+	exporter.FollowChain(ctx)
+	f.t.Logf("duration=%s", time.Since(startTime))
+	return exporter.GetStatus()
+}
+
+func TestFollowStoresEveryDueBlockThatASourceServes(t *testing.T) {
+	forEachSourceSet(t, func(f *fixture, sources *sourceSet) {
+		finalizedSlot := f.GetFinalizedPosition().GetSlot()
+		hasDueBlocks := func(status archiver.Status) bool {
+			missing := append(status.Gaps, archive.Range{From: status.End, End: types.NewPlainPosition(finalizedSlot - finalizedSlot%fileSlots)})
+			return !slices.ContainsFunc(f.GetFinalizedChain()[1:], func(snapshot consensus.Snapshot) bool {
+				position := snapshot.Block.Header.Position
+				return sources.hasBlock(position) && slices.ContainsFunc(missing, func(r archive.Range) bool { return containsPosition(r, position) })
+			})
+		}
+		f.schedulePruning()
+		if status := f.runFollow(filepath.Join(f.t.TempDir(), "output"), hasDueBlocks, sources.locations...); !hasDueBlocks(status) {
+			f.t.Errorf("status=%+v, expected every block that a source has served; log=%.3000s", status, &f.log)
 		}
 	})
 }
@@ -211,7 +289,7 @@ func TestFeedIsPrunedOnlyIfEverySourceSaysSo(t *testing.T) {
 
 func (f *fixture) isListed(locations []string, position types.Position) bool {
 	return slices.ContainsFunc(locations, func(location string) bool {
-		files := (&fixture{Network: f.Network, t: f.t, path: location}).readManifest().Files
+		files := (&fixture{Network: f.Network, t: f.t, path: strings.TrimPrefix(location, archiveServerURL)}).readManifest().Files
 		return slices.ContainsFunc(files, func(entry archive.FileEntry) bool { return containsPosition(entry.Range, position) })
 	})
 }
