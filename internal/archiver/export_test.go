@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -424,4 +425,88 @@ func TestFollowStoresNewBlocksDuringASlowRepair(t *testing.T) {
 			t.Errorf("status=%+v after the time of three files, expected the blocks that the node keeps", status)
 		}
 	})
+}
+
+func TestFollowStoresNewBlocksWhileItProvesOneFileOfASlowArchive(t *testing.T) {
+	for name, hasFalseNode := range map[string]bool{"correct node": false, "false node": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			otherPath := filepath.Join(t.TempDir(), "other")
+			f.advanceSlots(40)
+			f.ReplaceGroup()
+			f.advanceSlots(12)
+			f.requireExport(otherPath)
+			f.pruneBefore(f.GetFinalizedPosition().GetSlot() - fileSlots)
+			if hasFalseNode {
+				f.staleNode = newStaleFixture(t)
+				f.staleNode.advanceSlots(2)
+				f.staleNode.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 1_000_000, AlterResponse: claimLaterFinality})
+			}
+			synctest.Test(t, func(t *testing.T) {
+				f.t, f.archiveTransport = t, archiveServer(func(string) time.Duration { return 5 * time.Second })
+				go func() {
+					for range 8 {
+						time.Sleep(fileSlots * time.Second)
+						f.advanceSlots(fileSlots - 1)
+						f.pruneBefore(f.GetFinalizedPosition().GetSlot() - 3*fileSlots)
+					}
+				}()
+				endTime := time.Now().Add(5 * time.Minute)
+				status := f.runFollow(f.path, func(archiver.Status) bool { return time.Now().After(endTime) }, archiveServerURL+otherPath)
+				if slot := f.GetFinalizedPosition().GetSlot(); status.CheckComplete() != nil || status.GetLastSlot() < slot-slot%fileSlots {
+					t.Errorf("status=%+v, expected every file before slot=%d", status, slot)
+				}
+				time.Sleep(time.Minute) // A shared request outlives its callers.
+			})
+		})
+	}
+}
+
+// claimLaterFinality alters only the unproved status of a node.
+func claimLaterFinality(path string, body []byte) []byte {
+	if !strings.HasSuffix(path, "/node/syncing") {
+		return body
+	}
+	return regexp.MustCompile(`("finalized_(?:slot|position)":)"\d+"`).ReplaceAll(body, []byte(`$1"2000000"`))
+}
+
+func TestVerifyReportsASilentFileAsUnverifiedAndContinues(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(16)
+	f.requireExport(f.path)
+	silentName := f.getFileName(1)
+	f.flipBit(f.getFileName(3), 100)
+	synctest.Test(t, func(t *testing.T) {
+		f.t, f.archiveTransport = t, archiveServer(func(path string) time.Duration {
+			if strings.HasSuffix(path, silentName) {
+				return time.Hour
+			}
+			return 0
+		})
+		result := f.verifyArchive(archiveServerURL + f.path)
+		if !slices.Equal(result.DamagedFiles, []string{f.getFileName(3)}) || !slices.Equal(result.UnverifiedFiles, []string{silentName}) {
+			t.Errorf("verification=%+v, expected the second file as unverified and the fourth as damaged", result)
+		}
+		if result.DamagedFiles = nil; result.CheckComplete() == nil {
+			t.Error("CheckComplete accepts an unverified file")
+		}
+	})
+}
+
+func TestVerifyNamesEachFileWithAFalseSetNumber(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(16)
+	f.requireExport(f.path)
+	for _, index := range []int{1, 3} {
+		f.rewriteFile(index, func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+			record.SetNumber++
+			if index == 1 {
+				record.Proof.Data.SetsRoot[0] ^= 1
+			}
+			return blocks, record
+		})
+	}
+	if result, expected := f.verifyArchive(f.path), []string{f.getFileName(1), f.getFileName(3)}; !slices.Equal(result.DamagedFiles, expected) {
+		t.Errorf("verification=%+v, expected damaged_files=%v", result, expected)
+	}
 }
