@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -74,10 +75,33 @@ func (v *Verifier) verifyReceiptProofs(encoded []byte) (_ FeedItem, setNumber ui
 // GetTransferStatus is Client.GetTransferStatus, and proves a final result with a receipt.
 // StatusPending and StatusIncluded are not proved.
 func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id types.TransferID) (TransferStatus, error) {
-	status, err := client.GetTransferStatus(ctx, id)
+	return proveAnyStatus(ctx, client, id, func(status TransferStatus) (TransferStatus, error) { return v.proveStatus(ctx, client, id, status) })
+}
+
+// proveAnyStatus returns the result of prove for the status of id. An archive's status is unproved, so after a failure
+// it also tries each different one that another location gives.
+func proveAnyStatus[T any](ctx context.Context, client *Client, id types.TransferID, prove func(TransferStatus) (T, error)) (result T, err error) {
+	first, err := client.GetTransferStatus(ctx, id)
+	isOtherPossible := errors.Is(err, ErrArchiveUnreadable)
+	if err == nil {
+		result, err = prove(first)
+		isOtherPossible = err != nil && first.Finalized && client.archive != nil
+	}
+	if !isOtherPossible || isUnanswered(ctx, err) {
+		return result, err
+	}
+	for orderContext := range client.archive.ListSourceOrders(ctx) {
+		if status, statusError := client.GetTransferStatus(orderContext, id); statusError == nil && !reflect.DeepEqual(status, first) {
+			if result, err := prove(status); err == nil {
+				return result, nil
+			}
+		}
+	}
+	return result, err
+}
+
+func (v *Verifier) proveStatus(ctx context.Context, client *Client, id types.TransferID, status TransferStatus) (TransferStatus, error) {
 	switch {
-	case err != nil:
-		return TransferStatus{}, err
 	case status.Reason == ReasonSuperseded:
 		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d",
 			client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
@@ -97,11 +121,12 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 // GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
 // verifies it. It returns the encoded receipt and what it proves.
 func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.TransferID) ([]byte, FeedItem, error) {
-	status, err := client.GetTransferStatus(ctx, id)
-	if err != nil {
-		return nil, FeedItem{}, err
-	}
-	return v.GetReceiptAt(ctx, client, id, status)
+	var proven FeedItem
+	encoded, err := proveAnyStatus(ctx, client, id, func(status TransferStatus) (encoded []byte, err error) {
+		encoded, proven, err = v.GetReceiptAt(ctx, client, id, status)
+		return encoded, err
+	})
+	return encoded, proven, err
 }
 
 // GetReceiptAt is GetReceipt for the block and the index of status, such as an outbox has. It spares the search of Options.Archive.

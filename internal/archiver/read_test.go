@@ -302,3 +302,32 @@ func TestOldestBlockProvesThePositionOfItsPrunedParent(t *testing.T) {
 		}
 	}
 }
+
+func TestForgedArchiveHidesNoTransferOfTheNextOne(t *testing.T) {
+	for name, forge := range map[string]func(*types.SignedBlock){
+		"header":   func(block *types.SignedBlock) { block.Header.StateRoot[0] ^= 1 },
+		"transfer": func(block *types.SignedBlock) { block.Body.Transfers[0].Transfer.Amount++ },
+		"results":  func(block *types.SignedBlock) { block.Body.Results = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			f.advanceSlots(12)
+			f.requireExport(f.path)
+			f.pruneBefore(12)
+			intactPath := f.copyArchive()
+			var id types.TransferID
+			f.rewriteFile(1, func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+				id = blocks[1].Body.Transfers[0].Transfer.ID()
+				forge(blocks[1])
+				return blocks, record
+			})
+			if status, err := f.newPool(f.path, intactPath).GetTransferStatus(t.Context(), id); err != nil || status.Status != sdk.StatusSettled {
+				t.Errorf("status=%+v error=%v, expected settled", status, err)
+			}
+			nodes := f.newPool(f.path, intactPath)
+			if _, proven, err := nodes.GetVerifier().GetReceipt(t.Context(), nodes.GetCurrent(), id); err != nil || proven.ID != id {
+				t.Errorf("receipt=%+v error=%v, expected that of id=%s", proven, err, id)
+			}
+		})
+	}
+}
