@@ -17,3 +17,7 @@ coot now parses the query before it routes, counts the 10,001st item only if it 
 ## teal
 
 teal already gave the answers that the specification now lists, and is unchanged. The first script passes. The second still reports the 404 for a state before the anchor, which teal does not rebuild and the specification now allows.
+
+## The state before an anchor
+
+Allowing the 404 was a weaker promise, since that state exists. A finalized slot whose state a node does not keep now gives 410. The case `join/state_before_anchor` failed without the fix: [heron](bug-335-heron-state-gone.md), [coot](bug-335-coot-state-gone.md), [teal](bug-335-teal-unavailable-state.md). It costs nothing.
