@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -110,12 +111,16 @@ func (a *audit) measureStall(stall interval) Stall {
 
 // slotObservations collects what the nodes of one client did in one slot.
 type slotObservations struct {
-	heads, finalized, latencies, anonymous []float64
-	isReady                                map[int]bool
+	latencies, anonymous []float64
+	// heads and finalized have each node's last answer, because its first can precede the slot's block.
+	heads, finalized map[int]float64
 }
 
 func (a *audit) measureClient(client string) *ClientFigures {
 	slots := make([]slotObservations, max(int(a.getScenarioSlot(a.Manifest.EndMs))+1, 1))
+	for index := range slots {
+		slots[index].heads, slots[index].finalized = map[int]float64{}, map[int]float64{}
+	}
 	getSlot := func(timeMs int64) *slotObservations {
 		return &slots[min(max(int(a.getScenarioSlot(timeMs)), 0), len(slots)-1)]
 	}
@@ -132,12 +137,9 @@ func (a *audit) measureClient(client string) *ClientFigures {
 		case event.Kind == recording.KindDisk:
 			disk = append(disk, float64(event.DiskBytes))
 		case event.Kind == recording.KindProbe && event.State != recording.StateUnreachable:
-			slot.finalized = append(slot.finalized, float64(event.FinalizedSlot))
+			slot.finalized[event.Node] = float64(event.FinalizedSlot)
 			if event.HeadStatus == http.StatusOK {
-				if slot.isReady == nil {
-					slot.isReady = map[int]bool{}
-				}
-				slot.isReady[event.Node], slot.heads = true, append(slot.heads, float64(event.Slot))
+				slot.heads[event.Node] = float64(event.Slot)
 			}
 		}
 	}
@@ -159,8 +161,8 @@ func (a *audit) measureClient(client string) *ClientFigures {
 	baseSlot := float64(a.Manifest.BaseSlot)
 	for _, slot := range slots {
 		figures.Timeline = append(figures.Timeline, Sample{
-			ReadyCount: Number(len(slot.isReady)), HeadSlot: Number(getQuantile(slot.heads, 0.5) - baseSlot),
-			FinalizedSlot:      Number(getQuantile(slot.finalized, 0.5) - baseSlot),
+			ReadyCount: Number(len(slot.heads)), HeadSlot: Number(getQuantile(slices.Collect(maps.Values(slot.heads)), 0.5) - baseSlot),
+			FinalizedSlot:      Number(getQuantile(slices.Collect(maps.Values(slot.finalized)), 0.5) - baseSlot),
 			FinalityP99Seconds: Number(getQuantile(slot.latencies, 0.99)), AnonymousMiB: Number(getQuantile(slot.anonymous, 1)),
 		})
 	}

@@ -86,10 +86,15 @@ func getTicks(maximum float64, count float64) (values []float64, limit float64) 
 func renderPage(recorded *recording.History, result *checker.Result) (html, memoryImage []byte, err error) {
 	config := recorded.Genesis.Config
 	p := &page{
-		Result: result, NodeCount: len(recorded.Manifest.Nodes), SlotCount: 1, ClientNames: slices.Sorted(maps.Keys(result.Clients)),
+		Result: result, SlotCount: 1, ClientNames: slices.Sorted(maps.Keys(result.Clients)),
 		StartTime: time.UnixMilli(config.SlotStartMs(0)).UTC().Format(time.DateTime),
 		Config: fmt.Sprintf("%d validators, slots of %d ms, slots_per_checkpoint %d",
 			len(recorded.Genesis.Validators), config.SlotDurationMs, config.SlotsPerCheckpoint),
+	}
+	for _, node := range recorded.Manifest.Nodes {
+		if !node.IsJoiner {
+			p.NodeCount++
+		}
 	}
 	for _, figures := range result.Clients {
 		p.SlotCount = max(p.SlotCount, len(figures.Timeline))
