@@ -22,20 +22,28 @@ var errLacksBlock = errors.New("wait for the node, or add one that is current")
 // which that is true. An answer before minPosition fails with ErrInconclusive. So does one before the proof of a node that lacked
 // the data, which a stale node would otherwise hide. Pass Verifier.GetProvedPosition as minPosition for an answer to a user.
 func CallAt[T any](ctx context.Context, p *Pool, minPosition types.Position, call func(*Client) (T, types.Position, error)) (T, error) {
+	return callAt(ctx, p, &minPosition, func(client *Client) (T, types.Position, error) {
+		result, position, err := call(client)
+		if isMissingData(err) {
+			minPosition = types.MaxPosition(minPosition, p.options.Verifier.GetProvedPosition())
+		}
+		return result, position, err
+	})
+}
+
+// callAt refuses an answer before minPosition, which call may raise.
+func callAt[T any](ctx context.Context, p *Pool, minPosition *types.Position, call func(*Client) (T, types.Position, error)) (T, error) {
 	return Call(ctx, p, func(client *Client) (T, error) {
 		deadline := time.Now().Add(maxSegmentLag)
 		for interval := firstProofInterval; ; interval *= 2 {
 			result, position, err := call(client)
-			if isMissingData(err) {
-				minPosition = types.MaxPosition(minPosition, p.options.Verifier.GetProvedPosition())
-			}
-			if err != nil || !position.IsBefore(minPosition) {
+			if err != nil || !position.IsBefore(*minPosition) {
 				return result, err
 			}
 			// A watched pool verifies other nodes' proofs a moment before its own node has them, which is no reason for a failover.
 			if !p.watcher.isRunning() || !p.IsSelected(client) || time.Now().After(deadline) || Sleep(ctx, interval) != nil {
 				return result, fmt.Errorf("%w: %s answers as of position=%d, expected at least %d; %w",
-					ErrInconclusive, client.URL(), position, minPosition, errLacksBlock)
+					ErrInconclusive, client.URL(), position, *minPosition, errLacksBlock)
 			}
 		}
 	})
@@ -59,9 +67,10 @@ func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, typ
 		freshness = p.GetFreshness(position, requestTime)
 		return result, position, err
 	}
+	// It stays fixed: a node that lacks the data proves a later block in each attempt, which a slower node with the data would never reach.
 	minPosition := p.options.Verifier.GetProvedPosition()
 	err = p.retryInconclusive(ctx, firstProofInterval, func() (err error) {
-		result, err = CallAt(ctx, p, minPosition, callNode)
+		result, err = callAt(ctx, p, &minPosition, callNode)
 		return err
 	})
 	// A proof that was current stays so when the answer is later, although that may be ahead of the clock.

@@ -249,3 +249,30 @@ func TestFinalizedStateIsProved(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1533. Node 0 lacks the data, and proves a further segment for each call. Node 1 is always a segment behind it.
+func TestNodeThatLacksTheDataDoesNotOutdateACurrentAnswer(t *testing.T) {
+	for _, cause := range []sdk.Code{sdk.ErrHistoryUnavailable, sdk.ErrNotFound, sdk.ErrTransferNotFound} {
+		synctest.Test(t, func(t *testing.T) {
+			network := sdktest.NewNetwork(1, 2)
+			advanceSlots(network, 3)
+			pool := network.NewPool(0, network)
+			_, freshness, err := sdk.CallCurrent(t.Context(), pool, func(client *sdk.Client) (struct{}, types.Position, error) {
+				lacksData := client.URL() == network.Nodes[0].URL()
+				if lacksData {
+					network.Nodes[1].SetBehavior(sdktest.Behavior{})
+					network.Nodes[1].SetBehavior(sdktest.Behavior{IsFrozen: true})
+					network.Advance()
+				}
+				header, err := pool.GetVerifier().GetFinalizedHeader(t.Context(), client)
+				if lacksData {
+					err = cause
+				}
+				return struct{}{}, header.Position, err
+			})
+			if err != nil || !freshness.IsCurrent {
+				t.Errorf("cause=%s: freshness=%+v and error=%v, expected the current answer of node 1", cause, freshness, err)
+			}
+		})
+	}
+}
