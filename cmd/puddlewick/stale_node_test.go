@@ -110,6 +110,24 @@ func TestStaleNodeChangesNoCommandOutput(t *testing.T) {
 	}
 }
 
+// Bug 1530. Only the first node has the transfer, and the other proves a later block.
+func TestTransferThatOnlyALaggingNodeHoldsIsPending(t *testing.T) {
+	f := newBankFixture(t)
+	f.network.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
+	f.advanceSlots(3)
+	transfer := f.signNextTransfer(1, 7)
+	f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsFrozen: true})
+	if _, err := f.network.Nodes[0].NewClient().SubmitTransfers(t.Context(), []types.SignedTransfer{transfer}); err != nil {
+		t.Fatal(err)
+	}
+	line := fmt.Sprint("transfer status ", transfer.Transfer.ID())
+	f.advanceSlots(3)
+	f.runCommand(line, "pending")
+	f.network.IncludeTransfers(transfer)
+	f.advanceSlots(3)
+	f.runCommand(line, "settled")
+}
+
 // The keys of the first set sign a second chain, whose archive has another transfer with the pruned nonce.
 func TestArchiveOfARetiredSetProvesNoTransfer(t *testing.T) {
 	f, forger := newBankFixture(t), newForgerFixture(t)

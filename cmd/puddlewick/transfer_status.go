@@ -67,13 +67,22 @@ func (c *connection) getTransferStatus(ctx context.Context, id types.TransferID,
 	if err != nil {
 		return status, err
 	}
-	return sdk.CallAt(ctx, nodes, sample.HighestPosition, func(client *sdk.Client) (status sdk.TransferStatus, _ types.Position, _ error) {
+	isUnknownAtSample := false
+	latest, err := sdk.CallAt(ctx, nodes, sample.HighestPosition, func(client *sdk.Client) (latest sdk.TransferStatus, _ types.Position, _ error) {
 		finalized, err := verifier.GetFinalizedHeader(ctx, client)
 		if err == nil {
-			status, err = verifier.GetTransferStatus(ctx, client, id)
+			latest, err = verifier.GetTransferStatus(ctx, client, id)
 		}
-		return status, finalized.Position, err
+		if latest.Finalized { // No later block changes it.
+			return latest, verifier.GetProvedPosition(), err
+		}
+		isUnknownAtSample = isUnknownAtSample || errors.Is(err, sdk.ErrTransferNotFound) && !finalized.Position.IsBefore(sample.HighestPosition)
+		return latest, finalized.Position, err
 	})
+	if err != nil && isUnknownAtSample && !errors.Is(err, sdk.ErrSuperseded) && !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		return status, nil // The transfer has not reached the nodes that are ahead, so none of their blocks has it.
+	}
+	return latest, err
 }
 
 // queryTransfer returns the sdk.ErrTransferNotFound of query only after a current proof that no finalized block has used id's nonce.
