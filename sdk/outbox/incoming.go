@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -57,7 +58,11 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 		return err
 	}
 	r.reportGapError(ctx, r.readAvailable(ctx, r.nodes.GetHistory(ctx), unread))
-	return read()
+	err := read()
+	if sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) { // The next run stores a gap, so this is no refusal that should fail payments.
+		return fmt.Errorf("%w: the nodes have pruned blocks during the read of incoming transfers: %s", sdk.ErrInconclusive, err.Error())
+	}
+	return err
 }
 
 // readGaps reads as much of the gaps as any node or archive has.
