@@ -152,6 +152,32 @@ func TestStaleNodeChangesNoAnswer(t *testing.T) {
 	}
 }
 
+// Bug 1532. Each route is the first request after a restart, so none can rely on another to find the stored position.
+func TestFirstAnswerIsNotOlderThanTheOutbox(t *testing.T) {
+	runOnNodes(t, 2, func(t *testing.T, network *sdktest.Network) {
+		limits := defaultLimits
+		limits.outboxPath = filepath.Join(t.TempDir(), "outbox.db")
+		own := newFixtureWithNodes(t, network, newSingleNodePool(t, network), 1, limits)
+		time.Sleep(3 * time.Second)
+		network.Nodes[staleNode].SetBehavior(sdktest.Behavior{IsFrozen: true})
+		staleCursor := own.Nodes.GetVerifier().NewCursor(network.GetFinalizedPosition().GetSuccessor())
+		stalePosition := fmt.Sprintf(`"finalized_position":"%d"`, network.GetFinalizedPosition())
+		newFixtureWithNodes(t, network, newSingleNodePool(t, network), 0, defaultLimits).settleOrder(1, 0, 1, 10)
+		own.checkResponse("GET /v1/incoming/"+formatUETR(1), "", 200)
+		requireNoError(t, own.Outbox.Close())
+		for _, line := range listReadRequests(t, own) {
+			if line == "GET /v1/incoming" { // The stale node may rightly serve an incomplete page of earlier blocks.
+				line += "?cursor=" + staleCursor.String()
+			}
+			f := restartFixture(t, network, limits.outboxPath, staleNode)
+			if status, body, _ := f.getAnswer(line); status == 200 && strings.Contains(body, stalePosition) {
+				t.Errorf("%s gives %s, expected an error or at least the stored position", line, body)
+			}
+			requireNoError(t, f.Outbox.Close())
+		}
+	})
+}
+
 // The node returns by checkpoint sync while the request waits for a current proof.
 func TestWaitingRequestKeepsItsCursor(t *testing.T) {
 	for _, backfillDuration := range []time.Duration{time.Second, time.Minute} {

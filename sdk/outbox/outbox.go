@@ -161,6 +161,7 @@ func (o *Outbox) initializeState() error {
 
 // publishChanges ends each transaction of the loop.
 func (o *Outbox) publishChanges() {
+	o.verifier.AddProvedPosition(o.store.GetFinalizedPosition()) // An earlier or another process may have stored it.
 	statistics := o.statistics
 	statistics.QueuedCount, statistics.FinalizedSlot = o.updater.CountPayments(), o.outgoing.finalized.Position.GetSlot()
 	statistics.DequeuedCount = o.payments.lastSequence - uint64(statistics.QueuedCount)

@@ -18,7 +18,6 @@ type QueuedSum struct {
 func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finalized types.Position, _ error) {
 	sums := map[uint64]QueuedSum{}
 	err := o.updateState(ctx, func() {
-		o.verifier.AddProvedPosition(o.store.GetFinalizedPosition())
 		for _, e := range o.payments.entries {
 			if sum := sums[e.Sender]; e.Amount > 0 {
 				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(e.Amount, math.MaxUint64-sum.Amount)}
