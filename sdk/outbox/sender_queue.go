@@ -131,13 +131,15 @@ func (q *senderQueue) addWaiting(e *entry) {
 	}
 }
 
-// findFirstWaiting returns the payment that gets the next transfer, or nil.
+// findFirstWaiting returns the payment that gets the next transfer, or nil. An urgent one without a stamp does not precede
+// one with a stamp: a node may hold that one's transfer, and stampLimiter may wait for its finality.
 func (q *senderQueue) findFirstWaiting() *entry {
-	urgent := q.urgent.findFirst()
-	if urgent != nil && urgent.sequence <= q.sendableSequence {
+	urgent, waiting := q.urgent.findFirst(), q.waiting.findFirst()
+	isStampedFirst := waiting != nil && waiting.sequence <= q.sendableSequence && waiting.stamp.Writer != 0
+	if urgent != nil && urgent.sequence <= q.sendableSequence && (urgent.stamp.Writer != 0 || !isStampedFirst) {
 		return urgent
 	}
-	return cmp.Or(q.waiting.findFirst(), urgent)
+	return cmp.Or(waiting, urgent)
 }
 
 // countWaiting may include payments that have since got a transfer or are final.

@@ -84,7 +84,9 @@ func (l *stampLimiter) resetLimits(queues map[uint64]*senderQueue, writerID uint
 		isExposed := stamp.Writer != 0 && (stamp.Writer != writerID || stamp.CheckedHeight < sharing.exposedHeight)
 		l.hasOtherWriter = l.hasOtherWriter || isExposed
 		if q.isSending() {
-			sharing.remainingCount -= q.stampedCount
+			if len(q.pending) > 0 || q.findFirstWaiting().stamp.Writer != 0 { // Otherwise its stamps are freed only after it gets another.
+				sharing.remainingCount -= q.stampedCount
+			}
 			backlogs[member] += q.queuedCount - q.stampedCount
 			sharing.isLimited = sharing.isLimited || isExposed || backlogs[member] > maxSharedTransfers && l.commandTime.Before(sharing.recentUntil)
 		}
