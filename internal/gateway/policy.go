@@ -13,7 +13,7 @@ import (
 
 const policyReloadInterval = time.Second
 
-// ApplyPolicy makes an outbox refuse the new payments that file forbids, and void those that it has not signed yet. file may be nil.
+// ApplyPolicy makes an outbox refuse the new payments that file forbids, and void those that no node has acknowledged. file may be nil.
 func ApplyPolicy(file *policy.File, options *outbox.Options) {
 	if file == nil {
 		return

@@ -22,9 +22,13 @@ func (e *environment) checkPolicyMark() error {
 	return nil
 }
 
-// voidIfBlocked replaces an unsent payment that Options.IsBlocked forbids.
-func (w *writer) voidIfBlocked(q *senderQueue, e *entry) (isVoided bool) {
-	isVoided = w.options.IsBlocked != nil && w.isActive && q.canReplace(e) && w.options.IsBlocked(e.Payment)
+// voidIfBlocked replaces e, which may be nil, if Options.IsBlocked forbids it and no node has acknowledged its transfer.
+// A node may hold that all the same. The void then stands for it, as for another outbox's, and the ledger decides.
+func (w *writer) voidIfBlocked(e *entry) (isVoided bool) {
+	if w.options.IsBlocked == nil || !w.isActive || e == nil || e.isClaim() || e.isCancelled || e.isVoid() {
+		return false
+	}
+	isVoided = (e.transfer == nil || !e.transfer.isForeign() && !e.transfer.isAcknowledged) && w.options.IsBlocked(e.Payment)
 	if isVoided {
 		w.payments.replaceByVoid(e)
 	}

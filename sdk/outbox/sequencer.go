@@ -46,7 +46,7 @@ func (s *sequencer) deriveTransfers(q *senderQueue, count int, assignStamp func(
 		case q.attachToForeign(payment) || q.attachToForeign(next):
 		case payment.isCancelled: // It has the same id in every outbox, and serves whatever its result is.
 			q.appendTransfer(payment, storage.Stamp{})
-		case s.writer.voidIfBlocked(q, payment):
+		case s.writer.voidIfBlocked(payment):
 		case payment.ExpirySlot == voidExpirySlot && !s.writer.isPastVoidExpiry():
 			return
 		case assignStamp(q, payment):

@@ -134,6 +134,9 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 	}
 	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for index := start; index < end && len(b.items) < s.session.batchLimit; index++ {
+		if index < len(q.pending) { // The policy may have changed while a device signed, or since a submission failed.
+			s.writer.voidIfBlocked(q.pending[index].entry)
+		}
 		if index < len(q.pending) && !s.writer.canSign(q.pending[index]) {
 			if index < q.includedCount {
 				s.scheduler.blockQueue(q) // The node lacks a block that another node had.
@@ -158,10 +161,6 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 				q.resumeNonce = q.getNonce(start)
 			}
 			s.startDeviceJob(q, signer, index)
-			return
-		}
-		if signer.isInDevice() && s.writer.voidIfBlocked(q, t.entry) { // The policy may have changed while the device signed.
-			s.scheduler.scheduleQueue(q)
 			return
 		}
 		if t.isAcknowledged {

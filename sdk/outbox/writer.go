@@ -91,7 +91,7 @@ func (w *writer) assignStamp(q *senderQueue, e *entry) bool {
 }
 
 // storeStamp precedes the first submission of e, so that every later process of the file derives the same
-// transfer, and none replaces the payment. A lost stamp only makes another transfer, with another writer.
+// transfer, and Cancel does not replace the payment. A lost stamp only makes another transfer, with another writer.
 func (w *writer) storeStamp(q *senderQueue, e *entry) {
 	if slices.Contains(q.tentative, e) {
 		w.stamps.PutStamp(e.UETR, e.stamp)
