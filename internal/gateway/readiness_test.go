@@ -17,8 +17,12 @@ import (
 // setClockOffset makes node report that its callers' clocks are ahead of the network's by offset.
 func setClockOffset(node *sdktest.Node, offset time.Duration) {
 	node.SetBehavior(sdktest.Behavior{AlterResponse: func(_ string, body []byte) []byte {
-		return bytes.Replace(body, []byte(`"peer_clock_ms":"0"`), fmt.Appendf(nil, `"peer_clock_ms":"%d"`, time.Now().Add(-offset).UnixMilli()), 1)
+		return setClockField(body, "peer_clock_ms", offset)
 	}})
+}
+
+func setClockField(body []byte, name string, offset time.Duration) []byte {
+	return bytes.Replace(body, fmt.Appendf(nil, `%q:"0"`, name), fmt.Appendf(nil, `%q:"%d"`, name, time.Now().Add(-offset).UnixMilli()), 1)
 }
 
 // newSplitBanks gives the first gateway of faultyMember the last node, and the other gateways the first node.
@@ -126,4 +130,29 @@ func TestGatewayWithAnInvalidCredentialLeavesTheVerdictToItsSibling(t *testing.T
 		}
 		sibling.checkOutcome(postInstant, message, "ACSC")
 	})
+}
+
+// A node's peer_clock_ms is behind by the delay of its links, and its clock_ms is not.
+func TestSlowLinksAreNoWrongClock(t *testing.T) {
+	for _, c := range []struct {
+		nodeOffset, peerOffset time.Duration
+		expectedStatus         int
+	}{
+		{0, 900 * time.Millisecond, http.StatusOK},
+		{0, 3 * time.Second, http.StatusOK},
+		{time.Second, 2 * time.Second, http.StatusServiceUnavailable},
+		{0, -time.Second, http.StatusServiceUnavailable}, // The whole site is behind, which no delay explains.
+		{0, 5 * time.Second, http.StatusServiceUnavailable},
+	} {
+		t.Run(fmt.Sprint(c.nodeOffset, "/", c.peerOffset), func(t *testing.T) {
+			runOnNodes(t, 1, func(t *testing.T, network *sdktest.Network) {
+				f := newFixture(t, network, 0, defaultLimits)
+				network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(_ string, body []byte) []byte {
+					return setClockField(setClockField(body, "clock_ms", c.nodeOffset), "peer_clock_ms", c.peerOffset)
+				}})
+				time.Sleep(time.Second)
+				f.checkResponse("GET /v1/health", "", c.expectedStatus)
+			})
+		})
+	}
 }

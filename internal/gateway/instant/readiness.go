@@ -11,6 +11,8 @@ import (
 const (
 	// maxClockOffset is below maxClockLead by a margin for the round trip of the measurement.
 	maxClockOffset = 750 * time.Millisecond
+	// maxLinkDelay is the longest one-way delay between members with which a request and its answer can be in time.
+	maxLinkDelay = MaxTimeout / 2
 	// clockCheckInterval bounds the status queries that other members' late requests can cause.
 	clockCheckInterval = 250 * time.Millisecond
 )
@@ -67,15 +69,17 @@ func (s *Service) compareClocks(ctx context.Context) error {
 		offset.Round(time.Millisecond), maxClockOffset)
 }
 
-// measureClockOffset returns this clock less the median of the members' clocks. It is the value nearest to zero that the round trip allows.
+// measureClockOffset returns this clock less the median of the members' clocks. It is the value nearest to zero that the delays allow.
+// peer_clock_ms is behind by the delay of the node's links (NET-STATUS-2), so the node's own clock counts if such a delay explains the difference.
 func measureClockOffset(ctx context.Context, client *sdk.Client) (time.Duration, error) {
 	startTime := time.Now()
 	status, err := client.GetSyncStatus(ctx)
 	if err != nil || status.PeerClockMs == 0 {
 		return 0, err
 	}
-	networkTime := time.UnixMilli(status.PeerClockMs)
-	return max(startTime.Sub(networkTime), min(time.Since(networkTime), 0)), nil
+	earliestTime := time.UnixMilli(status.PeerClockMs)
+	linkDelay := min(max(time.UnixMilli(status.ClockMs).Sub(earliestTime), 0), maxLinkDelay)
+	return max(startTime.Sub(earliestTime.Add(linkDelay)), min(time.Since(earliestTime), 0)), nil
 }
 
 // CheckCredential returns an error if this gateway has peers, but cannot reach any for member by its own fault.
