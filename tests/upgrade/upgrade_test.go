@@ -146,11 +146,14 @@ func (n *network) checkPending(index int, id types.TransferID) {
 
 // upgradeProtocol moves the chain through each later version, and then gives it segments.
 func (n *network) upgradeProtocol() {
-	for version := n.getFinalizedVersion() + 1; version <= types.LatestVersion; version++ {
+	oldVersion := n.getFinalizedVersion()
+	for version := oldVersion + 1; version <= types.LatestVersion; version++ {
 		n.moveToVersion(version)
 	}
-	n.checkOneSegmentInEachSlot()
-	n.Run("governance create set-segment-interval --interval 375ms --devnet net --submit")
+	if oldVersion < types.Version3 { // A devnet that begins with version 3 has an interval from its genesis.
+		n.checkOneSegmentInEachSlot()
+		n.Run("governance create set-segment-interval --interval 375ms --devnet net --submit")
+	}
 	for index := range nodeCount {
 		n.WaitUntil(fmt.Sprintf("node=%d finalizes a slot's second segment", index), func() bool { return !n.getSyncStatus(index).FinalizedPosition.IsInitial() })
 	}
