@@ -113,6 +113,9 @@ func TestAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
 		"account": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
 			return newSystemClockPool(network).GetAccount(t.Context(), 1)
 		},
+		"GetCurrentAccount": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
+			return newSystemClockPool(network).GetCurrentAccount(t.Context(), 1)
+		},
 		"unknown account": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
 			account, err := newSystemClockPool(network).GetAccount(t.Context(), sdktest.AccountCount)
 			if !errors.Is(err, sdk.ErrNotFound) {
@@ -183,6 +186,10 @@ func TestSkippedProofWaitGivesAMarkedAnswerAtOnce(t *testing.T) {
 		account, err := pool.GetAccount(t.Context(), 1)
 		if elapsed := time.Since(startTime); elapsed > 0 || !errors.Is(err, sdk.ErrNotCurrent) || !account.CompleteUntil.Equal(startTime.Add(-time.Second)) {
 			t.Errorf("account=%+v and error=%v after %s, expected ErrNotCurrent at once, complete until the slot's start", account, err, elapsed)
+		}
+		_, _, err = readWholeFeed(t, pool)
+		if elapsed := time.Since(startTime); elapsed > 0 || !errors.Is(err, sdk.ErrNotCurrent) {
+			t.Errorf("the feed gives error=%v after %s, expected ErrNotCurrent at once", err, elapsed)
 		}
 	})
 }
