@@ -7,8 +7,9 @@
 | Part | Rule |
 |---|---|
 | `Verifier.GetProvedPosition` | The highest position that the process has proved, or that its outbox has stored. It falls only when a later validator set shows that a retired one has forged it |
-| `CallAt` | Refuses an answer before a minimum. After a node has lacked the data, the minimum is at least what that node has proved, so a stale node's empty answer cannot hide a 410 |
-| `CallCurrent` | `CallAt` at the proved position, after the wait for a current proof. That minimum does not rise ([1533](bug-1533-lagging-history-node-is-refused.md)). It alone decides whether an `AbsenceError` stands |
+| `CallAt` | Refuses an answer before a minimum |
+| `CallIncremental` | `CallAt` for the feed, the incoming reader and the balances. After a node has lacked the data, the minimum is at least what that node has proved, so a stale node's empty answer cannot hide a 410. At first every `CallAt` did so, which caused [1533](bug-1533-lagging-history-node-is-refused.md) and [1465](bug-1465-lagging-node-blocks-accepted-gap.md) |
+| `CallCurrent` | `CallAt` at the proved position, after the wait for a current proof. It alone decides whether an `AbsenceError` stands |
 
 **Options that were rejected,** by reasoning and without measurements:
 

@@ -18,10 +18,15 @@ const firstProofInterval = 10 * time.Millisecond
 // errLacksBlock is no failure of a node: with several segments a slot, healthy nodes are often one apart.
 var errLacksBlock = errors.New("wait for the node, or add one that is current")
 
-// CallAt is Call for a read that ends at the node's finalized block. call returns its answer, and the position of the proved block at
-// which that is true. An answer before minPosition fails with ErrInconclusive. So does one before the proof of a node that lacked
-// the data, which a stale node would otherwise hide. Pass Verifier.GetProvedPosition as minPosition for an answer to a user.
+// CallAt is Call for a read that ends at the node's finalized block. call returns its answer, and the position of the proved block at which
+// that is true. An answer before minPosition fails with ErrInconclusive. Pass Verifier.GetProvedPosition as minPosition for an answer to a user.
 func CallAt[T any](ctx context.Context, p *Pool, minPosition types.Position, call func(*Client) (T, types.Position, error)) (T, error) {
+	return callAt(ctx, p, &minPosition, call)
+}
+
+// CallIncremental is CallAt for a read of the blocks after a cursor. It also refuses an answer before the proof of a node that lacked the data,
+// which a stale node's empty answer would otherwise hide. A node that lags may never reach that proof, so call must keep its progress.
+func CallIncremental[T any](ctx context.Context, p *Pool, minPosition types.Position, call func(*Client) (T, types.Position, error)) (T, error) {
 	return callAt(ctx, p, &minPosition, func(client *Client) (T, types.Position, error) {
 		result, position, err := call(client)
 		if isMissingData(err) {
@@ -67,10 +72,9 @@ func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, typ
 		freshness = p.GetFreshness(position, requestTime)
 		return result, position, err
 	}
-	// It stays fixed: a node that lacks the data proves a later block in each attempt, which a slower node with the data would never reach.
 	minPosition := p.options.Verifier.GetProvedPosition()
 	err = p.retryInconclusive(ctx, firstProofInterval, func() (err error) {
-		result, err = callAt(ctx, p, &minPosition, callNode)
+		result, err = CallAt(ctx, p, minPosition, callNode)
 		return err
 	})
 	// A proof that was current stays so when the answer is later, although that may be ahead of the clock.

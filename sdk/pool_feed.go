@@ -23,7 +23,7 @@ func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, li
 		return page, page.FinalizedPosition, err
 	}
 	err = p.RetryInconclusive(ctx, func() (err error) {
-		page, err = CallAt(ctx, p, p.options.Verifier.GetProvedPosition(), readPage)
+		page, err = CallIncremental(ctx, p, p.options.Verifier.GetProvedPosition(), readPage)
 		if err != nil && partial != nil {
 			page, err = *partial, nil
 		}

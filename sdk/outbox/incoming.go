@@ -44,12 +44,13 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 		})
 	}
 	read := func() error {
-		return r.callNodeAt(ctx, types.Position{}, func(client *sdk.Client) (types.Position, error) {
-			if err := findUnread(); err != nil {
-				return types.Position{}, err
+		_, err := sdk.CallIncremental(ctx, r.nodes, types.Position{}, func(client *sdk.Client) (_ struct{}, position types.Position, err error) {
+			if err = findUnread(); err == nil {
+				position, err = r.readRange(ctx, client, unread)
 			}
-			return r.readRange(ctx, client, unread)
+			return struct{}{}, position, err
 		})
+		return err
 	}
 	if err := read(); !errors.Is(err, sdk.ErrHistoryUnavailable) {
 		return err

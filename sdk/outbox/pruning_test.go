@@ -45,3 +45,22 @@ func TestPruningDuringAReadFailsNoPayment(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1465. Every node has pruned the first payment. Only node 1, which stays behind the others, has the second.
+func TestGapIsAcceptedAfterALaggingNodeHasServedAPartOfIt(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		box, retained := f.openOutbox(f.newPath(), 0), newPayments(0, 2, 1)
+		f.sendUntilFinalized(box, outgoingPayments)
+		f.advanceSlots(10)
+		f.sendUntilFinalized(box, retained)
+		f.requireNoError(box.Close())
+		f.advanceSlots(30)
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		f.Nodes[1].SetBehavior(sdktest.Behavior{EarliestSlot: 8, IsFrozen: true})
+		f.Advance()
+		box = f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
+		f.sendUntilAcknowledged(box, unpaidPayments)
+		f.requireArchivedUETR(box, retained[0])
+	})
+}
