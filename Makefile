@@ -95,6 +95,7 @@ test-power-loss:
 
 # Runs the slow expected failures of open bugs, and fails if one no longer shows.
 # BUG=NUMBER selects one bug, also one that needs an hour, 120 nodes or several runs.
+# BUG=scripts selects those that the finders' scripts in PUDDLEWICK_FINDINGS show, which need root and Python.
 test-known-bugs:
 	PUDDLEWICK_BUG='$(BUG)' go test -tags knownbugs -count=1 -parallel 4 -timeout 0 -v ./tests/knownbugs
 

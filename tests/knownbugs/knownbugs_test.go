@@ -39,9 +39,9 @@ var optInReproductions = []reproduction{
 func TestKnownBugs(t *testing.T) {
 	parallel, sequential := defaultReproductions, []reproduction(nil)
 	if bug := os.Getenv("PUDDLEWICK_BUG"); bug != "" {
-		parallel, sequential = selectReproductions(defaultReproductions, bug), selectReproductions(optInReproductions, bug)
+		parallel, sequential = selectReproductions(defaultReproductions, bug), append(selectReproductions(optInReproductions, bug), listScriptReproductions(bug)...)
 		if len(parallel)+len(sequential) == 0 {
-			t.Fatalf("PUDDLEWICK_BUG=%s, expected a bug number from the tables in knownbugs_test.go", bug)
+			t.Fatalf("PUDDLEWICK_BUG=%s, expected a bug number from the tables in knownbugs_test.go or scripts_test.go", bug)
 		}
 	}
 	for _, row := range sequential {
