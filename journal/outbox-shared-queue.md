@@ -6,7 +6,7 @@
 
 ## The policy
 
-A process with `IsBlocked` sets a flag in the file's header, and no process without it queues or submits from that file. The flag takes a spare byte, so the format is unchanged, and 0.4.0 still opens the file. It is read with every new frame, so a command that is already running stops before the gateway's first payment.
+A process with `IsBlocked` sets a flag in the file's header, and no process without it queues or submits from that file. The flag is format version 5, because 0.4.0 [cleared a spare byte](bug-1554-old-command-clears-policy-mark.md). It is read with every new frame, so a command that is already running stops before the gateway's first payment.
 
 | Option | Result |
 |---|---|
@@ -18,7 +18,7 @@ Two gateways with different policies on one file are not covered. The manual giv
 
 ## Stamps
 
-A stamp is tentative, and only in memory, until its transfer is put into a request. Until then the policy and `Cancel` can replace the payment, also while a device signs it: that signature never leaves the process. The review proposed storing the stamp once the signature exists. The submission is later, and is one place for both kinds of key.
+A stamp is tentative, and only in memory, until its transfer is put into a request. Until then `Cancel` can replace the payment, and the policy [until a node acknowledges it](bug-1551-failed-submission-passes-policy.md), also while a device signs it: that signature never leaves the process. The review proposed storing the stamp once the signature exists. The submission is later, and is one place for both kinds of key.
 
 ## The window
 

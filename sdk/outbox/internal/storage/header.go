@@ -26,9 +26,9 @@ type fileHeader struct {
 	ReplayOffset int64
 	// IsQueueComplete is set in a new file, and in an earlier one once no payment is known to be dropped from its queue.
 	IsQueueComplete bool
-	// HasPolicy is set for good by the first process with a policy. Version 0.4.0 ignores and clears it.
-	HasPolicy bool
 }
+
+func (h fileHeader) hasPolicy() bool { return h.FormatVersion == policyFormatVersion }
 
 func newFileHeader(genesisRoot types.Root) fileHeader {
 	header := fileHeader{FormatVersion: formatVersion, GenesisRoot: genesisRoot, SyncedLength: headerBytes, ReplayOffset: headerBytes, IsQueueComplete: true}
@@ -61,8 +61,8 @@ func readFileHeader(file io.ReaderAt) (header fileHeader, err error) {
 	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil {
 		return header, err
 	}
-	if header.FormatVersion < 2 || header.FormatVersion > formatVersion {
-		return header, fmt.Errorf("format_version=%d, expected 2 to %d", header.FormatVersion, formatVersion)
+	if header.FormatVersion < 2 || header.FormatVersion > policyFormatVersion {
+		return header, fmt.Errorf("format_version=%d, expected 2 to %d", header.FormatVersion, policyFormatVersion)
 	}
 	return header, nil
 }
@@ -81,13 +81,13 @@ func (l *logFile) publishSync(length, replayOffset int64) error {
 // HasPolicy reports whether MarkPolicy has preceded a frame that was read.
 func (s *Store) HasPolicy() bool { return s.hasPolicy }
 
-// MarkPolicy sets HasPolicy. It is durable after the next fsync.
+// MarkPolicy sets HasPolicy for good, and makes earlier programs refuse the file. It is durable after the next fsync.
 func (s *Store) MarkPolicy() error {
 	header, err := readFileHeader(s.log.file)
-	if err != nil || header.HasPolicy {
+	if err != nil || header.hasPolicy() {
 		return err
 	}
-	header.HasPolicy, s.hasPolicy = true, true
+	header.FormatVersion, s.hasPolicy = policyFormatVersion, true
 	return s.log.writeHeader(header)
 }
 
@@ -98,7 +98,7 @@ func (l *logFile) writeHeader(header fileHeader) error {
 
 // upgradeHeader makes earlier programs refuse the file, because they would ignore its new frames. It needs the lock.
 func (l *logFile) upgradeHeader(header fileHeader) error {
-	if header.FormatVersion == formatVersion {
+	if header.FormatVersion >= formatVersion {
 		return nil
 	}
 	header.FormatVersion = formatVersion

@@ -19,6 +19,8 @@ import (
 const (
 	fileMagic     = "puddlewickoutbox"
 	formatVersion = 4
+	// policyFormatVersion differs only in that no process without a policy may send from the file.
+	policyFormatVersion = 5
 	// headerBytes is one sector, which a disk writes atomically.
 	headerBytes = 512
 	// A frame starts with a checksum (4 bytes), the length of its payload (4) and its kind (1).

@@ -41,7 +41,7 @@ func (s *Store) loadFrames(size int64) error {
 	if err != nil {
 		return err
 	}
-	s.log.length, s.hasPolicy = size, header.HasPolicy
+	s.log.length, s.hasPolicy = size, header.hasPolicy()
 	if err := s.log.rewriteTail(header.SyncedLength); err != nil {
 		return err
 	}

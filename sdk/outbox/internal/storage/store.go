@@ -168,7 +168,7 @@ func (s *Store) readNewFrames() error {
 	if err != nil {
 		return err
 	}
-	s.log.length, s.hasPolicy = info.Size(), header.HasPolicy
+	s.log.length, s.hasPolicy = info.Size(), header.hasPolicy()
 	return s.applyFrames(offset, header.SyncedLength)
 }
 
