@@ -34,6 +34,8 @@ type evidence struct {
 	decided *Payment
 	// claim and instantClaim, unless nil, precede its transfer.
 	claim, instantClaim *storage.Record
+	// isUnclaimed is set if decided has no claim, and none can be in a gap.
+	isUnclaimed bool
 	// isReceived is set by a beneficiary that has read every block in which a claim could be. An incoming
 	// transfer with neither an instant claim nor a tag is then proved to name no instant message.
 	isReceived bool
@@ -53,6 +55,7 @@ func (e *environment) findEvidence(result *Result) (found evidence, err error) {
 	if isClaimOf(claim, result.ID) {
 		found.claim = claim
 	}
+	found.isUnclaimed = found.claim == nil && e.store.GetMember(e.getMember(result.Sender)).OutgoingGap.IsEmpty()
 	return found, err
 }
 
@@ -77,6 +80,8 @@ func (e *environment) compareDecision(r request, found evidence) verdict {
 	case decided.isVoid():
 		return verdictSame
 	case !payment.hasSameTerms(decided):
+		return verdictDifferent
+	case !r.hasSameTerms(decided) && found.isUnclaimed && !decided.hasDigest(): // It was sent without details, so by no mapping.
 		return verdictDifferent
 	case !r.isInstant && !payment.hasDigest():
 		return verdictSame

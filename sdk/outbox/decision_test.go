@@ -268,3 +268,50 @@ func TestClaimWithAnUnconfirmedCodeIsNotThatOfAnotherMessage(t *testing.T) {
 		}
 	})
 }
+
+// Every outbox has the whole history and the keys, so each must prove the difference, however the UETR was paid.
+func TestOtherDetailsAreAConflictAtEveryEntryPoint(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []struct{ hasDigest, hasTimeLimit, isInstant bool }{
+		{false, false, false}, {false, true, false}, {true, false, false}, {true, true, false}, {true, true, true},
+	} {
+		paid, isInstant := newRequest(1, 0), variant.isInstant
+		paid.Digest = outbox.Digest{}
+		if variant.hasDigest {
+			paid.Digest[0] = 9
+		}
+		if variant.hasTimeLimit {
+			paid.ExpirySlot = decisionExpirySlot
+		}
+		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
+			t.Parallel()
+			runFixture(t, func(f *fixture) {
+				defer f.runHealthySlots()()
+				options := outbox.Options{Members: []uint64{0}, DeliverAll: true, HasMappedAccounts: true}
+				payer := f.openWith(f.newPath(), options)
+				if isInstant {
+					f.requireNoError(payer.EnqueueInstant(f.t.Context(), newInstantRequest(paid), 7))
+				}
+				_, err := payer.Pay(f.t.Context(), paid)
+				f.requireNoError(err)
+				requests := []outbox.Payment{newRequest(1, 2), newRequest(1, 0), newRequest(1, 0), newRequest(1, 0)}
+				requests[1].Recipient, requests[2].Recipient = 1+sdktest.MemberCount, 2
+				if !variant.hasDigest { // With the same accounts, that one is unverified.
+					requests = requests[:3]
+				}
+				for boxIndex, box := range []*outbox.Outbox{payer, f.openWith(f.newPath(), options)} {
+					f.requireNoError(box.CatchUp(f.t.Context()))
+					for _, request := range requests {
+						for _, entryPoint := range []int{1, 0, 5, 6} {
+							s := &decisionSchedule{fixture: f, answers: map[outbox.Payment]map[string]string{}}
+							s.callEntryPoint(box, entryPoint, request, time.Minute)
+							if s.answers[request][outbox.ReasonConflict] == "" {
+								f.t.Errorf("outbox=%d entry_point=%d request=%+v has answers=%v, expected a conflict", boxIndex, entryPoint, request, s.answers[request])
+							}
+						}
+					}
+				}
+			})
+		})
+	}
+}

@@ -111,7 +111,7 @@ func (a *admission) decidePayment(index int) error {
 
 // decideKnownPayment compares a payment with known, which has its UETR and member.
 func (a *admission) decideKnownPayment(index int, known Result) (err error) {
-	payment, found := a.batch[index], evidence{decided: &known.Payment}
+	payment, found := a.batch[index], evidence{decided: &known.Payment, isUnclaimed: !known.Finalized && !known.hasDigest()}
 	needsDetails := payment.hasDigest() && !known.hasDigest() && known.Finalized
 	if needsDetails {
 		found, err = a.findDetails(&known)

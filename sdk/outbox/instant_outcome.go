@@ -79,7 +79,7 @@ func (o *Outbox) WaitForPayerOutcome(ctx context.Context, payment InstantPayment
 	if err == nil && outcome.State == InstantUnknown && !isActive {
 		err = ErrUpgradeRequired
 	}
-	if err == nil && outcome.State == InstantUnverified && outcome.hasTag() { // Only a key shows whether a file had other details.
+	if err == nil && outcome.State == InstantUnverified { // Only a key shows whether the tag or the claim of a file has other details.
 		if _, checkError := o.Check(ctx, []Payment{payment.getRequest().Payment}); errors.Is(checkError, ErrConflict) {
 			outcome.State = InstantConflict
 		}

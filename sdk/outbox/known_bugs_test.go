@@ -1,9 +1,11 @@
 package outbox_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -59,4 +61,12 @@ func TestUETRInAnAcceptedGapIsProtectedFor4096PaymentsWithClaims(t *testing.T) {
 		decisionCount = f.countDecisions(repeatedPayments[0].UETR)
 	})
 	knownbugs.ExpectFailure(t, decisionCount == 2, "%d decisions of one UETR, expected 1", decisionCount)
+}
+
+// Bug 1147. The busy outbox pauses for less than the round trips that the other needs to read the queue and continue it.
+func TestOutboxWithALongRoundTripGetsANonceBesideABusyOne(t *testing.T) {
+	t.Parallel()
+	var err error
+	runFixture(t, func(f *fixture) { err = f.payBesideBusyOutbox(300*time.Millisecond, time.Minute) })
+	knownbugs.ExpectFailure(t, errors.Is(err, context.DeadlineExceeded), "error=%v, expected none", err)
 }

@@ -190,25 +190,28 @@ func TestRestartKeepsTheOrderOfAnAccount(t *testing.T) {
 	})
 }
 
+// payBesideBusyOutbox pays from an account that another outbox uses all the time, with delay before each request.
+func (f *fixture) payBesideBusyOutbox(delay, timeout time.Duration) error {
+	defer f.runFastSlots()()
+	busy := f.openWith(f.newPath(), outbox.Options{DeliverAll: true})
+	distant := f.openThrough(f.newPath(), 0, f.delayRequests(func(*http.Request) time.Duration { return delay }))
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	var stream sync.WaitGroup
+	stream.Go(func() {
+		for number := 1; sdk.Sleep(ctx, 50*time.Millisecond) == nil; number++ {
+			_ = busy.Submit(ctx, newSmallPayments(0, number, 1)) // It fails only when ctx has ended.
+		}
+	})
+	time.Sleep(time.Second)
+	_, err := distant.Pay(ctx, newSmallPayments(0, 0, 1)[0])
+	cancel()
+	stream.Wait()
+	return err
+}
+
 func TestDistantOutboxGetsANonceBesideABusyOne(t *testing.T) {
 	t.Parallel()
-	runFixture(t, func(f *fixture) {
-		defer f.runFastSlots()()
-		busy := f.openWith(f.newPath(), outbox.Options{DeliverAll: true})
-		distant := f.openThrough(f.newPath(), 0, f.delayRequests(func(*http.Request) time.Duration { return 60 * time.Millisecond }))
-		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-		var stream sync.WaitGroup
-		stream.Go(func() {
-			for number := 1; sdk.Sleep(ctx, 50*time.Millisecond) == nil; number++ {
-				_ = busy.Submit(ctx, newSmallPayments(0, number, 1)) // It fails only when ctx has ended.
-			}
-		})
-		time.Sleep(time.Second)
-		_, err := distant.Pay(ctx, newSmallPayments(0, 0, 1)[0])
-		cancel()
-		stream.Wait()
-		f.requireNoError(err)
-	})
+	runFixture(t, func(f *fixture) { f.requireNoError(f.payBesideBusyOutbox(60*time.Millisecond, time.Minute)) })
 }
 
 func TestPaymentIsDurableWhenSubmitReturns(t *testing.T) {
