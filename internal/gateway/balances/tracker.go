@@ -88,7 +88,8 @@ func (t *Tracker) Run(ctx context.Context) error {
 }
 
 func (t *Tracker) readLatest(ctx context.Context) error {
-	_, err := sdk.CallIncremental(ctx, t.options.Nodes, t.options.Nodes.GetVerifier().GetProvedPosition(), func(client *sdk.Client) (struct{}, types.Position, error) {
+	minPosition := t.options.Nodes.GetVerifier().GetProvedPosition()
+	_, err := sdk.CallIncremental(ctx, t.options.Nodes, minPosition, func(client *sdk.Client) (struct{}, types.Position, error) {
 		if err := t.readBlocks(ctx, client); err != nil {
 			return struct{}{}, types.Position{}, err
 		}
