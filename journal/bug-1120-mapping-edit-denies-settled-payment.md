@@ -6,6 +6,6 @@ A BIC moved to another account. The stored message then got 409, "not paid", alt
 
 **Cause.** The claim was sought under the current accounts, and other accounts counted as a difference.
 
-**Fix.** Details are compared under the record's accounts, for files too. See [the comparison](outbox-decisions.md).
+**Fix.** Details are compared under the record's accounts, for files too. See [the comparison](outbox-decisions.md). The answer is `unverified`, and [not yet `ACSC`](bug-1552-other-accounts-reported-as-settled.md).
 
-**Test.** `TestEveryEntryPointGivesOneFinalAnswer` with odd seeds, and `TestSettledMessageKeepsItsResultAfterAMappingEdit`.
+**Test.** `TestEveryEntryPointGivesOneFinalAnswer` with odd seeds, and `TestSettledMessageIsNotDeniedAfterAMappingEdit`.

@@ -8,4 +8,4 @@ The same bytes got `ACSC` as a file, and then 409 as an instant payment, at both
 
 **Fix.** The first order is `unverified`, and the second `ACSC`. See [the comparison](outbox-decisions.md).
 
-**Test.** `TestInstantPaymentWithoutItsClaimIsNotDenied/paid_as_a_file`, and `TestSettledMessageKeepsItsResultAfterAMappingEdit`.
+**Test.** `TestInstantPaymentWithoutItsClaimIsNotDenied/paid_as_a_file`, and `TestSettledMessageIsNotDeniedAfterAMappingEdit`.

@@ -19,7 +19,7 @@
 
 ## Options that lost
 
-- **Taking the record's accounts for every SDK caller.** A digest that does not cover the recipient would then report a payment to another account as settled. The commands and the gateway set the option, because their digests cover the parties. A header can still name another bank than the details, so a recipient of another member is `unverified`.
+- **Taking the record's accounts for every SDK caller.** A digest that does not cover the recipient would then report a payment to another account as settled. The commands and the gateway set the option. Their digests were taken to cover the parties, which [was wrong](bug-1552-other-accounts-reported-as-settled.md), so other accounts are now at best `unverified`.
 - **`ACSC` for an instant request that was paid as a file.** The beneficiary has accepted nothing, and may have answered `RJCT` already. The payer gets `unverified`, or a conflict if its keys show other details.
 - **`unverified` at the beneficiary for every transfer without a claim.** A faulty payer could then leave an accepted item without a final outcome, which `make test-gateway-faults` forbids. With every block read, a transfer with neither a claim nor a tag provably names no instant message.
 - **An error from `/v1/matches` for a claim whose code no key confirms.** A payer could block a whole message with a false code. It has the new outcome `unverified` instead (1424).

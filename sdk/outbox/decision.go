@@ -15,7 +15,7 @@ const (
 	verdictUnread verdict = iota
 	verdictSame
 	verdictDifferent
-	// verdictUnverified: nothing is proved to differ, and the business details cannot be compared.
+	// verdictUnverified: nothing is proved to differ, and the business details or the accounts cannot be compared.
 	verdictUnverified
 )
 
@@ -97,9 +97,7 @@ func (e *environment) compareDecision(r request, found evidence) verdict {
 	case r.isInstant || !decided.hasDigest():
 		return verdictUnverified
 	}
-	// A message's header can name another bank than its details do, and a mapping can have been wrong.
-	if owners := e.verifier.GetOwners(); r.Recipient != decided.Recipient &&
-		(max(r.Recipient, decided.Recipient) >= owners.GetAccountCount() || owners.GetMember(r.Recipient) != owners.GetMember(decided.Recipient)) {
+	if !r.hasSameTerms(decided) { // The mapping has changed, or the message's group header, which no digest covers.
 		return verdictUnverified
 	}
 	return verdictSame

@@ -47,9 +47,6 @@ func newInstantRequest(request outbox.Payment) outbox.InstantPayment {
 func (s *decisionSchedule) addAnswer(request outbox.Payment, entryPoint, answer string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.options.HasMappedAccounts {
-		request.Sender = 0
-	}
 	if s.answers[request] == nil {
 		s.answers[request] = map[string]string{}
 	}
@@ -141,12 +138,16 @@ func (s *decisionSchedule) checkAnswers() {
 	for _, item := range s.listTransfers() {
 		if number := int(item.Amount) - 1; number >= 0 && number%2 == 0 && item.Status == sdk.StatusSettled {
 			isPaid[newRequest(number, int(item.Sender/2))] = true
-			isPaid[newRequest(number, 0)] = isPaid[newRequest(number, 0)] || s.options.HasMappedAccounts
 		}
 	}
 	for request, answers := range s.answers {
 		if len(answers) > 1 || request.Amount%2 == 1 && isPaid[request] != (answers["settled"] != "") {
 			s.t.Errorf("request=%+v with is_paid=%t has the final answers %v", request, isPaid[request], answers)
+		}
+	}
+	for request, answers := range s.answers { // The only digest of an even number differs in no detail.
+		if s.options.HasMappedAccounts && request.Amount%2 == 1 && answers[outbox.ReasonConflict] != "" {
+			s.t.Errorf("request=%+v has the final answers %v, expected no conflict for another mapping", request, answers)
 		}
 	}
 	if len(s.answers) < decisionUETRCount {

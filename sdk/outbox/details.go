@@ -26,7 +26,8 @@ const (
 )
 
 // StatusUnverified replaces sdk.StatusSettled for a payment with a Digest if a transfer with its UETR, accounts and
-// amount has settled, but that transfer's business details are unknown. It is final, and does not permit paying again.
+// amount has settled, but that transfer's business details are unknown. See also Options.HasMappedAccounts.
+// It is final, and does not permit paying again.
 const StatusUnverified sdk.Status = "unverified"
 
 // tagKey is secret, so that other members cannot test guesses of the details against a tag.

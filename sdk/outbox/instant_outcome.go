@@ -133,7 +133,7 @@ func (o *Outbox) WaitForBeneficiaryOutcome(ctx context.Context, payment InstantP
 		if err != nil || !found.hasClaim || isCodeCompared {
 			return found.outcome, err
 		}
-		isAccepted, err := o.hasAcceptanceCode(ctx, NewInstantPayment(o.adoptAccounts(payment.getRequest().Payment, found.outcome.Payment)), found.code)
+		isAccepted, err := o.hasAcceptanceCode(ctx, payment, found.code)
 		if err != nil {
 			return InstantOutcome{}, err
 		}

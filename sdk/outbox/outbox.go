@@ -52,8 +52,8 @@ type Options struct {
 	// the outbox has not read. It is off because another account then pays such a UETR again
 	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
 	AllowHistoryGap bool
-	// HasMappedAccounts is for a program whose digests cover the parties, and which takes their accounts from a mapping that can
-	// change. A payment with the amount and the Digest of a known one is then that payment, and its Result has the known accounts.
+	// HasMappedAccounts is for a program that takes its accounts from a mapping that can change. Other accounts alone are then no
+	// conflict for a payment with a Digest: its Result has the known accounts, and StatusUnverified instead of sdk.StatusSettled.
 	HasMappedAccounts bool
 	// MaxQueuedCount, unless 0, makes Enqueue and Check fail with a QueueFullError if the queue would have more payments.
 	MaxQueuedCount int
@@ -64,8 +64,8 @@ type Options struct {
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
 	OnStatus func(Result)
-	// IsBlocked, unless nil, is asked before a payment's first submission, from protocol version 3 on. If it returns
-	// true, a void replaces the payment, whose result is then expired. It must return quickly, and must not call the outbox.
+	// IsBlocked, unless nil, is asked before each submission until a node acknowledges one, from protocol version 3 on. If it returns
+	// true, a void replaces the payment, which expires unless a node has it. It must return quickly, and must not call the outbox.
 	// From then on the file refuses to send without it, with ErrPolicyRequired.
 	IsBlocked func(Payment) bool
 	// Testing is for tools that test a network.
