@@ -206,3 +206,40 @@ func TestFalseNonceOfOneOfTwoNodesSuppressesNoSubmission(t *testing.T) {
 		requireNoError(t, err)
 	})
 }
+
+// The stale node's empty search ends first, and must not cancel that of the finalized chain.
+func TestSubmitFindsItsOperationBesideAStaleNode(t *testing.T) {
+	const nodeCount, blockCount, roundTripTime = 3, 100, 60 * time.Millisecond
+	submitIssue := func(hasStaleNode bool) (err error) {
+		chain, stale := newTestChain(), sdktest.NewNetwork(1, nodeCount)
+		chain.Network = sdktest.NewNetwork(1, nodeCount)
+		file := chain.newIssueFile(t)
+		includeOnce := sync.OnceFunc(func() {
+			chain.ApplyOperation(0, issuePayload)
+			for range blockCount {
+				chain.Advance()
+			}
+		})
+		synctest.Test(t, func(t *testing.T) {
+			pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				if err := sdk.Sleep(request.Context(), roundTripTime); err != nil {
+					return nil, err
+				}
+				switch {
+				case request.Method == http.MethodPost:
+					includeOnce()
+					return newAcknowledgement(file), nil
+				case hasStaleNode && strings.HasPrefix(request.URL.String(), stale.Nodes[nodeCount-1].URL()):
+					return stale.RoundTrip(request)
+				}
+				return chain.RoundTrip(request)
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			_, err = Submit(ctx, pool, chain.Config, file, sdk.Finalized)
+		})
+		return err
+	}
+	requireNoError(t, submitIssue(false))
+	requireNoError(t, submitIssue(true))
+}

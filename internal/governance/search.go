@@ -19,8 +19,14 @@ type chainSearch struct {
 	operation     types.Operation
 	afterPosition types.Position
 	afterHeight   uint64
-	// examined has the searchOutcome of each earlier tip, by its root.
+	// examined has an examinedBlock for each downloaded root, so that a search continues where a cancelled one ended.
 	examined sync.Map
+}
+
+type examinedBlock struct {
+	outcome    searchOutcome
+	parentRoot types.Root
+	isFirst    bool
 }
 
 type searchOutcome struct {
@@ -55,17 +61,22 @@ func (s *chainSearch) findOutcome(ctx context.Context, tip sdk.ID) (searchOutcom
 	return searchOutcome{}, err
 }
 
+// examineFinalizedChain takes each block from any node, since its root is proved.
 func (s *chainSearch) examineFinalizedChain(ctx context.Context) (searchOutcome, error) {
-	answers, err := queryNodes(ctx, s.pool, func(ctx context.Context, client *sdk.Client, finalized types.BlockHeader) (searchOutcome, error) {
-		outcome, err := s.examineChain(ctx, client, finalized)
-		// Only a slot's first block has operations, so that slot need not be closed.
-		if err == nil && !outcome.isDecided && finalized.Position.GetSlot() >= s.operation.ExpirySlot {
-			return searchOutcome{isDecided: true,
-				failure: fmt.Errorf("GOV-4: the finalized chain reached expiry_slot=%d without the operation", s.operation.ExpirySlot)}, nil
-		}
-		return outcome, err
+	answers, err := queryNodes(ctx, s.pool, func(context.Context, *sdk.Client, types.BlockHeader) (struct{}, error) { return struct{}{}, nil })
+	if err != nil {
+		return searchOutcome{}, err
+	}
+	finalized := answers[0].finalized
+	outcome, err := s.examineChain(finalized, func(root types.Root) (sdk.Block, error) {
+		return sdk.Call(ctx, s.pool, func(client *sdk.Client) (sdk.Block, error) { return s.pool.GetVerifier().GetBlock(ctx, client, root) })
 	})
-	return answers[0].value, err
+	// Only a slot's first block has operations, so that slot need not be closed.
+	if err == nil && !outcome.isDecided && finalized.Position.GetSlot() >= s.operation.ExpirySlot {
+		return searchOutcome{isDecided: true,
+			failure: fmt.Errorf("GOV-4: the finalized chain reached expiry_slot=%d without the operation", s.operation.ExpirySlot)}, nil
+	}
+	return outcome, err
 }
 
 // examineHeads returns the outcome on the heads of most nodes that have reached minPosition, or an undecided one.
@@ -75,7 +86,7 @@ func (s *chainSearch) examineHeads(ctx context.Context, minPosition types.Positi
 		if err != nil {
 			return searchOutcome{}, err
 		}
-		return s.examineChain(ctx, client, head.Header)
+		return s.examineChain(head.Header, func(root types.Root) (sdk.Block, error) { return s.pool.GetVerifier().GetBlock(ctx, client, root) })
 	}, func(outcome searchOutcome) [2]bool { return [2]bool{outcome.isSuccess(), outcome.hasOtherPayload} })
 	if !isMajority {
 		return searchOutcome{}, err
@@ -98,30 +109,24 @@ func explainOutdatedNodes(err error) error {
 	return err
 }
 
-// examineChain verifies each block against the root that tip or its child names.
-func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip types.BlockHeader) (outcome searchOutcome, err error) {
-	if !tip.Position.IsAfter(s.afterPosition) {
-		return outcome, nil
-	}
-	for root := tip.Root(); !outcome.isDecided; {
-		if cached, isCached := s.examined.Load(root); isCached {
-			outcome, _ = cached.(searchOutcome)
-			break
+// examineChain walks back from tip. getBlock must verify a block against its root.
+func (s *chainSearch) examineChain(tip types.BlockHeader, getBlock func(types.Root) (sdk.Block, error)) (searchOutcome, error) {
+	examined := examinedBlock{parentRoot: tip.Root(), isFirst: !tip.Position.IsAfter(s.afterPosition)}
+	for !examined.isFirst && !examined.outcome.isDecided {
+		root := examined.parentRoot
+		cached, _ := s.examined.Load(root)
+		var isCached bool
+		if examined, isCached = cached.(examinedBlock); isCached {
+			continue
 		}
-		block, err := s.pool.GetVerifier().GetBlock(ctx, client, root)
-		if err != nil {
+		block, err := getBlock(root)
+		if err != nil || !block.Position.IsAfter(s.afterPosition) {
 			return searchOutcome{}, err
 		}
-		if !block.Position.IsAfter(s.afterPosition) {
-			break
-		}
-		outcome, root = s.examineBlock(block), block.ParentRoot
-		if block.Height <= s.afterHeight+1 {
-			break
-		}
+		examined = examinedBlock{s.examineBlock(block), block.ParentRoot, block.Height <= s.afterHeight+1}
+		s.examined.Store(root, examined)
 	}
-	s.examined.Store(tip.Root(), outcome)
-	return outcome, nil
+	return examined.outcome, nil
 }
 
 func (s *chainSearch) examineBlock(block sdk.Block) searchOutcome {
