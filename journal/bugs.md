@@ -399,3 +399,158 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [996](bug-996-incoming-between-gaps.md) | incoming payments between two gaps of an archive were never read |
 | [1000](bug-1000-stranded-certificate-skipped.md) | heron skipped a stranded certificate when its head was a later segment |
 | [1001](bug-1001-split-votes.md) | split votes cost the rest of a slot (open) |
+| [1012](bug-1012-send-without-uetr.md) | repeating `transfer send` without `--uetr` pays again |
+| [1014](bug-1014-submit-returns-before-fsync.md) | `Submit` returned before its fsync |
+| [1015](bug-1015-unproved-current.md) | an answer was called current without a proof |
+| [1017](bug-1017-pruned-an-epoch-early.md) | a node pruned up to an epoch sooner than `--retain-epochs` says |
+| [1020](bug-1020-payment-given-up-settles-in-slot-1.md) | a payment that was given up could settle in slot 1 |
+| [1036](bug-1036-cut-off-gateway-is-healthy.md) | a gateway that was cut off from the network answered its health check with 200 (partly open) |
+| [1068](bug-1068-known-blocks-hid-a-slow-peer.md) | known blocks hid a slow peer while they were being imported |
+| [1100](bug-1100-denial-without-proof.md) | an existing account was denied without a current proof |
+| [1101](bug-1101-balance-after-restart.md) | a balance lacked a payment that the gateway called settled |
+| [1102](bug-1102-incoming-receipt-in-stall.md) | a final incoming result needed a current proof |
+| [1103](bug-1103-cut-off-site.md) | readers stayed on a cut-off site for 7 s |
+| [1104](bug-1104-receipt-410-in-backfill.md) | a receipt was 410 during a backfill |
+| [1105](bug-1105-open-slot-unreadable-while-syncing.md) | a slot in which finality stopped could not be read |
+| [1106](bug-1106-archive-unused-while-syncing.md) | the archive was not used while the nodes were not ready |
+| [1107](bug-1107-ready-on-own-site.md) | a member's restarted nodes became ready on each other's status |
+| [1108](bug-1108-earliest-slot-unreadable.md) | a node's earliest slot could not always be read (partly open) |
+| [1120](bug-1120-mapping-edit-denies-settled-payment.md) | a settled instant payment was denied after an edit of the mapping |
+| [1121](bug-1121-unsigned-payment-passes-policy.md) | unsigned payments passed the policy and `DELETE` |
+| [1122](bug-1122-balance-lacks-settled-payment.md) | a balance lacked a settled payment |
+| [1123](bug-1123-statements-book-claims.md) | statements booked the claims of instant payments |
+| [1124](bug-1124-revoked-key-keeps-connections.md) | a revoked gateway key kept its connections, and locked out its replacement |
+| [1125](bug-1125-false-rows-stop-payments.md) | one member's gateway list stopped payments between two others |
+| [1126](bug-1126-revoked-gateway-in-a-stall.md) | in a stall, a revoked gateway still got customers' messages |
+| [1127](bug-1127-repeated-envelope-element.md) | two envelope_element parameters got 400 |
+| [1128](bug-1128-message-costs-a-second.md) | a 64 KiB message cost a gateway over a second of CPU time |
+| [1140](bug-1140-claims-halve-the-window.md) | claims halve the window of references (open) |
+| [1141](bug-1141-unsent-payments-block-other-accounts.md) | one account's unsent payments stopped all others |
+| [1142](bug-1142-restart-reorders-payments.md) | a restart of the only gateway reordered an account's payments |
+| [1143](bug-1143-conflict-after-lost-cancellation.md) | a payment that settled got `uetr_conflict` after a cancellation had lost |
+| [1144](bug-1144-conflict-for-payment-in-gap.md) | a settled payment in a gap was reported as rejected |
+| [1145](bug-1145-final-conflict-reverted.md) | a final conflict was taken back, and its file never ended |
+| [1146](bug-1146-pause-counts-as-key-failure.md) | a paused process took a key in memory for a hung device |
+| [1147](bug-1147-second-outbox-never-wins-a-nonce.md) | a second outbox never got a nonce beside a busy one (partly open) |
+| [1148](bug-1148-archive-does-not-close-gap.md) | an archive with the whole gap did not close it |
+| [1149](bug-1149-policy-cancels-imported-rows.md) | a gateway's policy cancelled a random part of an import |
+| [1160](bug-1160-outage-taken-for-round-time.md) | signers took an outage for a round's duration, and proposed nothing for three times as long |
+| [1162](bug-1162-push-exceeds-frame.md) | a valid segment exceeded the push frame |
+| [1180](bug-1180-export-overtaken-exits-0.md) | an export exited 0 with half of the chain |
+| [1181](bug-1181-incoming-cursor-restarts.md) | a waiting request lost its cursor |
+| [1182](bug-1182-manifest-invalidates-copy.md) | one lost file made the second copy's intact one unreadable |
+| [1183](bug-1183-export-skips-archived-blocks.md) | the export left out blocks that another archive had intact |
+| [1184](bug-1184-archive-outage-reported-as-pruned.md) | an outage of the archive's server counted as pruning |
+| [1185](bug-1185-near-pruning-alert-silent.md) | the pruning alert was silent while the export had no node |
+| [1186](bug-1186-verify-accepts-false-range.md) | verify accepted a file that lacked blocks of its range (partly open) |
+| [1187](bug-1187-set-change-hides-intact-files.md) | after a set change one damaged index hid all earlier files (partly open) |
+| [1188](bug-1188-archive-forges-status.md) | an archive of retired groups proved a payment |
+| [1189](bug-1189-forged-source-stops-export.md) | one forged archived block stopped the export for good |
+| [1190](bug-1190-stale-node-stops-export.md) | one stale node stopped an overtaken export for good |
+| [1200](bug-1200-preview-blocks-backups.md) | after a preview, no backup replaced a dead proposer |
+| [1201](bug-1201-own-pause-taken-for-hung-device.md) | the outbox took its own pause for a hung key device |
+| [1220](bug-1220-superseded-transfer-keeps-volume.md) | one superseded transfer kept a volume on coot's disk |
+| [1221](bug-1221-checkpoint-snapshot-not-restored.md) | coot lacked its finalized checkpoint after a damaged snapshot |
+| [1240](bug-1240-pilot-service-paid.md) | a SWIFT pilot message was paid |
+| [1241](bug-1241-paid-file-denied-as-instant-payment.md) | a message that was paid as a file was denied as an instant payment |
+| [1242](bug-1242-return-to-another-bank.md) | a return was paid to another bank than it named |
+| [1243](bug-1243-return-unknown-elements.md) | a pacs.004 that was a test, a copy or misspelt was paid |
+| [1244](bug-1244-instant-processing-date.md) | an instant payment for a later processing date was paid at once |
+| [1245](bug-1245-statements-book-claims.md) | statements booked each instant claim |
+| [1246](bug-1246-conditions-above-header.md) | a currency, date, status or total above the header was ignored |
+| [1247](bug-1247-report-violates-schema.md) | a pacs.002 violated its schema |
+| [1248](bug-1248-fragment-namespaces.md) | a valid file was refused for its size |
+| [1249](bug-1249-split-unpayable-amount.md) | a split amount was paid up to its comma |
+| [1250](bug-1250-short-row-hides-condition.md) | a short row hid its currency, date or status |
+| [1251](bug-1251-split-account-index.md) | the index 1,200 paid account 1 (partly open) |
+| [1252](bug-1252-resaved-file-paid-twice.md) | a re-saved file without UETRs was paid again |
+| [1260](bug-1260-submit-trusts-one-node.md), 1300 | `governance submit` called a finalized issue expired |
+| [1261](bug-1261-block-accounts-signs-unproved-list.md), 1302 | `block-accounts` signed one node's lists, and unblocked other accounts |
+| [1262](bug-1262-outage-runbook-compares-slots.md) | the runbook for lost disks compared slots, and a settled payment vanished |
+| [1263](bug-1263-old-nodes-refuse-cursor.md) | an outbox could not catch up through nodes of 0.3.0 |
+| [1264](bug-1264-retired-line-harms-gateway.md) | a retired key's credential line falsified the expiry metric, and a fifth line stopped the gateway |
+| [1265](bug-1265-move-node-prints-revoked-key.md) | `member move-node` printed a revoked key |
+| [1266](bug-1266-doctor-passes-revoked-credential.md) | `doctor` printed `ok` for a revoked credential |
+| [1267](bug-1267-configure-misses-revoked-key.md) | `member configure` missed a revoked node key in `signer.yaml` |
+| [1268](bug-1268-old-signer-passes-doctor.md) | no check showed a signer that lacks the scheduled version |
+| [1283](bug-1283-repeated-file-blocks-gateway.md) | a repeated file blocked its gateway |
+| [1284](bug-1284-readers-exhaust-descriptors.md) | slow readers of segments ended a node |
+| [1301](bug-1301-node-forges-finalized-operation.md) | one node forged "is finalized", and an opened account's index |
+| [1303](bug-1303-gossip-decoding-exhausts-memory.md) | empty gossip messages exhausted a node's memory |
+| [1304](bug-1304-slow-response-prevents-restart.md) | one slow response kept every node syncing after an outage |
+| [1305](bug-1305-endless-feed.md) | one node's endless feed stopped payments |
+| [1306](bug-1306-forged-branch.md) | a forged branch exhausted the memory |
+| [1307](bug-1307-peer-exchange-accepted.md) | nodes dialled and kept every address in a PRUNE |
+| [1308](bug-1308-ignored-messages-exhaust-memory.md) | ignored messages took a node past its memory limit |
+| [1309](bug-1309-identify-exhausts-memory.md) | identify answers of a peer without a credential exhausted any node's memory |
+| [1320](bug-1320-superseded-transfer-paid-again.md) | software that followed the signing manual paid twice after `superseded` |
+| [1321](bug-1321-pruned-claim-denies-settled-payment.md) | a pruned claim denied a settled instant payment |
+| [1322](bug-1322-command-signs-forbidden-payment.md) | a command signed a payment that the gateway's policy forbade |
+| [1323](bug-1323-total-row-and-cut.md) | the advised last total row did not detect a cut |
+| [1324](bug-1324-zeroed-page-joins-rows.md) | a zeroed page joined two rows |
+| [1325](bug-1325-stale-node-stops-reader.md) | a stale node stopped the incoming reader |
+| [1326](bug-1326-expired-is-not-found.md) | an expired transfer was never found |
+| [1341](bug-1341-wrong-clock-rejects-payments.md) | one gateway with a wrong clock rejected all of its bank's instant payments |
+| [1342](bug-1342-slow-clock-foreign-cursor.md) | a slow clock made a valid cursor foreign (partly open) |
+| [1343](bug-1343-slow-clock-pays-yesterday.md) | a slow clock paid yesterday's file (partly open) |
+| [1360](bug-1360-latency-omits-untimed-transfers.md) | the dashboard's p99 omitted a restarted node's transfers |
+| [1361](bug-1361-earlier-segment-counts-as-fork.md) | a node at an earlier segment counted as on a fork |
+| [1362](bug-1362-two-roots-for-one-slot.md) | the dashboard showed two agreeing state roots for one slot |
+| [1363](bug-1363-backlog-shown-as-green.md) | the dashboard was green in a backlog |
+| [1364](bug-1364-search-for-a-position.md) | a search for a block's position said that no node can answer |
+| [1365](bug-1365-report-depends-on-probe-phase.md) | a scenario's report drew one client a slot behind |
+| [1400](bug-1400-teal-superseded-in-overflow.md) | teal acknowledged a superseded transfer during an overflow |
+| [1401](bug-1401-other-branch-pending.md) | coot acknowledged a superseded transfer during a backlog |
+| [1420](bug-1420-old-registry.md) | one node's old state kept a revoked gateway key valid |
+| [1421](bug-1421-node-sends-sdk-code.md) | a stored payment got 400 |
+| [1422](bug-1422-refusing-node-is-kept.md) | a node that refused valid transfers was kept for four slots |
+| [1423](bug-1423-repeated-message-gets-404.md) | the answer to a repeated message got 404 |
+| [1424](bug-1424-match-calls-own-message-duplicate.md) | `/v1/matches` called the paid message a duplicate once the old key was removed |
+| [1425](bug-1425-added-key-is-not-read.md) | a retired key that the operator added was never read |
+| [1426](bug-1426-false-nonce.md) | one node's false nonce stopped an account |
+| [1427](bug-1427-older-state-stops-instant-payments.md) | one node's older state stopped instant payments |
+| [1428](bug-1428-false-head-key-gives-unverified.md) | after a key rotation, one node made a paid message unverified |
+| [1429](bug-1429-node-without-anchor.md) | one node without an anchor kept a new outbox from paying |
+| [1430](bug-1430-withheld-answer.md) | a node that withheld one kind of answer was never left |
+| [1440](bug-1440-conflict-runbook-cannot-audit.md) | the runbook for conflicting roots could not examine the original chain |
+| [1441](bug-1441-rebuilt-manifest-condemns-files.md) | a manifest that was rebuilt without a node made verify condemn intact files |
+| [1442](bug-1442-hung-archive-blocks-second.md) | a hung first archive made the second one useless |
+| [1443](bug-1443-successor-dies-at-upgrade.md) | a signed successor could never apply after the upgrade to version 3 (partly open) |
+| [1444](bug-1444-earlier-range-is-not-read.md) | a gap was not read again when an earlier range was archived |
+| [1445](bug-1445-export-omits-end-of-other-archive.md) | the export omitted the last blocks of another archive |
+| [1446](bug-1446-dashboard-misses-conflict.md) | the dashboard and `doctor` missed two finalized chains (partly open) |
+| [1460](bug-1460-conversion-takes-down-nodes-for-pruned.md) | a conversion took nodes that were down for pruned ones |
+| [1465](bug-1465-lagging-node-blocks-accepted-gap.md) | a lagging node kept an outbox from accepting its gap |
+| [1470](bug-1470-false-earliest-slot.md) | one node can silence the alert that the export is near pruning (open) |
+| [1471](bug-1471-empty-slots-between-sources.md) | a reader stops at empty slots that no source lists (open) |
+| [1475](bug-1475-long-namespace.md) | a long XML namespace cost a gateway 12 s of CPU time |
+| [1490](bug-1490-failed-head-of-one-peer.md) | one peer could make heron treat a correct head as failed |
+| [1500](bug-1500-split-title-total.md) | a split total above the header confirmed the misreading |
+| [1501](bug-1501-resaved-id-after-trimming.md) | a re-saved file was still paid twice |
+| [1502](bug-1502-ordinary-mapping.md) | an ordinary mapping stopped the gateway |
+| [1503](bug-1503-title-conditions.md) | some conditions above the header were still ignored |
+| [1504](bug-1504-character-reference.md) | a character reference in an id refused a valid file |
+| [1505](bug-1505-correct-titles.md) | correct titles were refused |
+| [1506](bug-1506-title-remedy.md) | the remedy for a title disabled a column |
+| [1507](bug-1507-return-chain.md) | a return that named its banks only in its chain was paid to another |
+| [1510](bug-1510-false-head-refuses-rotation.md) | one node's false head refused a key rotation |
+| [1511](bug-1511-rate-limit-stops-rotation.md) | one node's 429 stopped a key rotation |
+| [1512](bug-1512-silent-node-holds-rotation.md) | a half-silent node held a key rotation |
+| [1513](bug-1513-pause-fails-later-files.md) | after one slow request verify listed intact files as damaged |
+| [1514](bug-1514-silent-file-hides-archive.md) | one silent file hid every later file of its server |
+| [1515](bug-1515-verify-blames-manifest.md) | verify blamed the manifest for forged files (partly open) |
+| [1516](bug-1516-delayed-proof-outvotes-nodes.md) | one node's delayed proof outvoted two correct nodes |
+| [1517](bug-1517-slow-archive-stops-new-files.md) | a slow archive made the export lose new blocks |
+| [1518](bug-1518-forged-header-hides-archive.md) | a forged header in the first archive hid the second one |
+| [1519](bug-1519-false-nonce-suppresses-submission.md) | one of two nodes suppressed a submission |
+| [1530](bug-1530-acknowledged-transfer-not-found.md) | an acknowledged transfer was not found in a healthy network |
+| [1531](bug-1531-pruning-fails-waiting-payments.md) | pruning during a read of incoming transfers failed waiting payments |
+| [1532](bug-1532-incoming-older-than-outbox.md) | after a restart, the incoming page was older than the outbox |
+| [1533](bug-1533-lagging-history-node-is-refused.md) | the only node with the history was refused for being a segment behind |
+| [1550](bug-1550-urgent-payment-stops-restarted-outbox.md) | one queued instant payment or void stopped a restarted gateway for good |
+| [1551](bug-1551-failed-submission-passes-policy.md) | a payment whose submission had failed passed the policy |
+| [1552](bug-1552-other-accounts-reported-as-settled.md) | a message for other accounts was called settled or `unverified` |
+| [1553](bug-1553-slow-links-count-as-wrong-clock.md) | slow links between members counted as a wrong clock |
+| [1554](bug-1554-old-command-clears-policy-mark.md) | a command of 0.4.0 cleared an outbox's policy mark |
+| [1555](bug-1555-claim-not-compared-for-instant-payment.md) | one gateway said conflict and the other `unverified` |
+| [1561](bug-1561-stale-node-cancels-search.md) | beside a cut-off node, `governance submit` never found its final operation |
