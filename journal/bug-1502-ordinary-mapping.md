@@ -7,7 +7,7 @@ Found by an independent test of the changed readers (model-labelled). A mapping 
 **Fix.**
 
 - An ambiguous row restricts only the payments that use its identifier.
-- No value extends over a cell that has its row's number, also in a payment file.
+- No value extends over a cell that has its row's number. In a payment file that caused [1565](bug-1565-row-number-hides-split.md), and was undone.
 - If no row of a mapping is short, numbers in columns that are named for numbers are no second reading.
 - A row may omit an empty last currency, date or status, unless a description before it could be that value or the line end is missing.
 - Only a zero byte marks a damaged file. Spreadsheets write U+000B for a line break.

@@ -179,7 +179,9 @@ func TestRowMayOmitAnEmptyLastCondition(t *testing.T) {
 	const header = "uetr;name;sender;recipient;amount;status\nU1;Bob;0;1;1234,50"
 	checkRefusals(t, newOptions(t), map[string]string{
 		header + "\n": "", header: "may be cut", "uetr,sender,recipient,amount,note,currency\nU1,0,1,1234.50": "may be cut",
-		"uetr,sender,recipient,amount,No.\nU1,0,1,12,1\nU2,0,1,12,2\n": "",
+		"uetr,sender,recipient,amount,No.\nU1,0,1,12,1\nU2,0,1,12,2\n":       "ambiguous",
+		"uetr,sender,recipient,amount,No.\nU1,0,1,12.50,1\nU2,0,1,12.50,2\n": "",
+		"uetr,sender,recipient,amount,No.\nU1,0,1,5,000.00\n":                "ambiguous",
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 // maxStepCount bounds the cells that are examined in one row, in addition to four for each cell.
 const maxStepCount = 20_000
 
-// noRowIndex is the rowIndex of a row that has no number.
+// noRowIndex is the rowIndex of every row of a payment file, where a row's number may also be the rest of an amount, as in 5,1.
 const noRowIndex = -2
 
 var (
@@ -64,7 +64,7 @@ type rowRule struct {
 	options           Options
 	roles             []columnRole // Of each column of the header.
 	lastRequiredIndex int
-	rowIndex          int // Of the current row among those with a payment or an identifier. The caller sets it.
+	rowIndex          int // Of the current row of a mapping, among those with an identifier. The caller sets it.
 }
 
 // newRowRule takes the roles of rows.columnNames, without the last one, format_version.

@@ -96,7 +96,14 @@ func parseTitleLine(lineIndex int, text string, delimiter rune) titleLine {
 	return line
 }
 
-func removeSpaces(text string) string { return strings.ReplaceAll(text, " ", "") }
+func removeSpaces(text string) string { return strings.Join(strings.Fields(text), "") }
+
+// hasCommaAfterNumber reports whether the line has the number of value before an unquoted comma and a digit that may continue it.
+// It reads the line as written, so the result depends neither on what follows that digit nor on how the line was parsed.
+func (l titleLine) hasCommaAfterNumber(value string) bool {
+	_, number, _ := splitAmount(value)
+	return canContinueNumber(number) && slices.ContainsFunc(strings.Split(l.compactText, removeSpaces(number)+",")[1:], startsWithDigit)
+}
 
 func (f *titleField) parseText(text string) {
 	text = getWordPattern().ReplaceAllStringFunc(text, func(word string) string {
@@ -134,8 +141,11 @@ func listTitleFields(rows *table) (fields []titleField) {
 				source = field.takeValue(source, below[start:start+1])
 			}
 			if field.joinedValue = field.value; rows.reader.Comma == ',' && (field.kind == labelTotal || field.kind == labelCount) {
+				field.canBeSplit = lines[source.lineIndex].hasCommaAfterNumber(field.value)
 				// Below a row of labels, only a surplus cell belongs to the value before it.
-				field.joinCells(lines[source.lineIndex], source.cellIndex, source.lineIndex == lineIndex || len(lines[lineIndex+1].cells) > len(line.cells))
+				if source.lineIndex == lineIndex || len(lines[lineIndex+1].cells) > len(line.cells) {
+					field.joinCells(lines[source.lineIndex], source.cellIndex)
+				}
 			}
 			if field.hasValue() {
 				fields = append(fields, field)
@@ -164,7 +174,7 @@ func (f *titleField) takeValue(source titleField, texts []titleField) titleField
 }
 
 // joinCells takes the cell that ends with the value.
-func (f *titleField) joinCells(line titleLine, cellIndex int, canJoin bool) {
+func (f *titleField) joinCells(line titleLine, cellIndex int) {
 	value, cells := f.value, line.cells[cellIndex:]
 	for index := 1; index < min(len(cells), maxJoinCount) && containsDigit(value); index++ {
 		cell := trimCell(cells[index])
@@ -172,10 +182,8 @@ func (f *titleField) joinCells(line titleLine, cellIndex int, canJoin bool) {
 			break // A quote is between them.
 		}
 		value += "," + cell
-		if _, number, suffix := splitAmount(value); hasNumberSyntax(number) {
-			if f.canBeSplit = true; canJoin && isAmountAffix(suffix) {
-				f.joinedValue = value
-			}
+		if _, number, suffix := splitAmount(value); hasNumberSyntax(number) && isAmountAffix(suffix) {
+			f.joinedValue = value
 		}
 	}
 }

@@ -24,7 +24,6 @@ type paymentRowChecker struct {
 
 // checkRow returns the restriction of the current row, which is valid, that no total can lift.
 func (c *paymentRowChecker) checkRow(paymentIndex int, amount uint64, amountText string) error {
-	c.rowIndex = paymentIndex
 	err := c.checkSplitValues(amount)
 	if reading, _ := errors.AsType[secondReading](err); reading.difference != 0 {
 		c.uncertainAmounts, err = append(c.uncertainAmounts, uncertainAmount{paymentIndex, err, reading.difference}), nil
@@ -45,8 +44,10 @@ func (c *paymentRowChecker) checkRow(paymentIndex int, amount uint64, amountText
 // applyTotalRow takes the current row, whose total equals the sum of the payments above it.
 // A total that has a second reading confirms nothing: 12,50 can be misread as 12 in both rows.
 func (c *paymentRowChecker) applyTotalRow(total uint64) {
-	c.rowIndex = noRowIndex
-	if c.checkSplitValues(total) == nil && !c.canCutHideAmount(c.separators) {
+	index := slices.Index(c.roles, roleAmount)
+	_, number, _ := splitAmount(c.rows.record[index])
+	canBeSplit := index+1 < len(c.rows.record) && c.canJoinCell(roleAmount, index+1) && canContinueNumber(number)
+	if !canBeSplit && c.checkSplitValues(total) == nil && !c.canCutHideAmount(c.separators) {
 		c.confirmAmounts()
 	}
 }

@@ -35,6 +35,7 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		rowRule:    newRowRule(rows, extraColumns, options, roleKey, roleAccount, roleAccount, roleAmount, roleCurrencyOrDate),
 		separators: map[DecimalSeparator]bool{},
 	}
+	checker.rowIndex = noRowIndex
 	rows.readRows(&builder.errors, func(line int, cells []string) {
 		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
 		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)

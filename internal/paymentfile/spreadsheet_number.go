@@ -131,6 +131,9 @@ func hasNumberSyntax(text string) bool {
 	return isPointValid || isCommaValid || startsWithDigit(text) && scientificPattern.MatchString(text)
 }
 
+// canContinueNumber reports whether a comma after number may be a decimal or a thousands separator.
+func canContinueNumber(number string) bool { return number != "" && hasNumberSyntax(number+",000") }
+
 // splitAmount separates the digits of text, with their separators, from what surrounds them.
 func splitAmount(text string) (prefix, number, suffix string) {
 	start, end := strings.IndexAny(text, decimalDigits), strings.LastIndexAny(text, decimalDigits)+1
