@@ -189,10 +189,11 @@ func (o *Outbox) stopLoop() error {
 // CheckFile fails while the outbox has waited for 5 s for its file's lock or its disk. It does not block.
 func (o *Outbox) CheckFile() error { return o.checkFile() }
 
-// CheckSigning fails while the key of an account with queued payments has failed, or not answered, for 5 s.
+// CheckSigning fails while the key of an account with queued payments has failed, or not answered, for 5 s, or with ErrPolicyRequired.
 func (o *Outbox) CheckSigning(ctx context.Context) error {
 	var failure error
 	err := o.updateState(ctx, func() {
+		failure = o.checkPolicyMark()
 		for _, q := range o.payments.queues {
 			failure = cmp.Or(failure, q.keyOutage.failure)
 		}

@@ -223,3 +223,15 @@ func TestPaymentIsDurableWhenSubmitReturns(t *testing.T) {
 		f.requireStoredQueue(f.writeFile(f.newPath(), disk.GetDurableContent()), batch[1:])
 	})
 }
+
+func TestCheckSigningFailsOnceAnotherProcessHasAPolicy(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		path := f.newPath()
+		box := f.openOutbox(path, 0)
+		f.requireNoError(box.CheckSigning(f.t.Context()))
+		f.sendUntilFinalized(f.openWith(path, outbox.Options{IsBlocked: func(outbox.Payment) bool { return false }}), newPayments(0, 0, 1))
+		if err := box.CheckSigning(f.t.Context()); !errors.Is(err, outbox.ErrPolicyRequired) {
+			f.t.Fatalf("error=%v, expected ErrPolicyRequired", err)
+		}
+	})
+}
