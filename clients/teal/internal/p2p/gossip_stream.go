@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"os"
+	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
@@ -32,6 +34,9 @@ const (
 
 // maxGossipStreamsPerPeer leaves room for replaced streams, whose handlers wait for each other in gossipsub.
 const maxGossipStreamsPerPeer = 2 * maxConnectionsPerPeer
+
+// rpcReadTimeout is how long a peer may send no byte of an RPC that it has begun, which holds its member's unhandledBytes.
+const rpcReadTimeout = 10 * time.Second
 
 // rpcLimits bounds the RPCs that one member's peers make gossipsub decode.
 type rpcLimits struct {
@@ -181,7 +186,7 @@ func (s *rpcStream) readRPC() error {
 	}
 	encoded := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+size), size)
 	rpc, hasDecoder := encoded[len(encoded):][:size], false
-	if err = wire.ReadPayload(s.Stream, rpc); err == nil {
+	if err = s.readPayload(rpc); err == nil {
 		hasDecoder, err = limits.acquireDecoder(s.ctx, rpc)
 	}
 	if !hasDecoder {
@@ -191,6 +196,26 @@ func (s *rpcStream) readRPC() error {
 	s.heldLimits, s.heldBytes = limits, int64(size)
 	s.unread.Reset(encoded[:len(encoded)+len(rpc)])
 	return nil
+}
+
+// readPayload fills rpc. After rpcReadTimeout it closes the connection, because gossipsub replaces a reset stream
+// only a few times, and the peer would then stay connected without gossip.
+func (s *rpcStream) readPayload(rpc []byte) error {
+	defer func() { _ = s.SetReadDeadline(time.Time{}) }()
+	err := wire.ReadPayload(idleTimeoutReader{s.Stream}, rpc)
+	if os.IsTimeout(err) {
+		s.port.Logger.Debug("a peer stopped within a gossip RPC", "peer", fmt.Sprintf("%#x", s.peer.key), "timeout", rpcReadTimeout)
+		_ = s.Conn().Close()
+	}
+	return err
+}
+
+// idleTimeoutReader gives each read rpcReadTimeout.
+type idleTimeoutReader struct{ stream network.Stream }
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	_ = r.stream.SetReadDeadline(time.Now().Add(rpcReadTimeout))
+	return r.stream.Read(buffer)
 }
 
 // acquireDecoder waits until the encoded rpc may be decoded. It returns false for one that is empty or has too many fields.

@@ -223,3 +223,38 @@ func TestHandshakeWithALargeMessageIsClosed(t *testing.T) {
 		t.Errorf("the handshake read %d bytes, expected at most 32 KiB", count)
 	}
 }
+
+func TestPeersThatStopWithinAnRPCReleaseTheirMembersLimit(t *testing.T) {
+	t.Parallel()
+	var validatedCount atomic.Int64
+	node := startHost(t, time.Hour, &testHandler{validate: func() { validatedCount.Add(1) }})
+	testchain.Check(t, node.SetSubscribed(true))
+	topic, idle := node.gossip.prefix+gossip.TopicRoute, newDefaultHost(t)
+	connectMember(t, idle, node, 1)
+	stream, err := idle.NewStream(t.Context(), node.host.ID(), pubsub.GossipSubID_v12)
+	testchain.Check(t, err)
+	_, err = stream.Write(encodeRPC(t, &pubsubpb.Message{Topic: &topic, Data: []byte("a")}))
+	testchain.Check(t, err)
+	testchain.WaitUntil(t, "the first message is validated", func() bool { return validatedCount.Load() == 1 })
+	for range maxUnhandledRPCBytes / maxGossipMessageBytes {
+		remote := newDefaultHost(t)
+		connectMember(t, remote, node, 1)
+		writeToNewStream(t, remote, node, pubsub.GossipSubID_v12, binary.AppendUvarint(nil, maxGossipMessageBytes))
+	}
+	node.mutex.Lock()
+	unhandledBytes := node.rpcLimits[1].unhandledBytes
+	node.mutex.Unlock()
+	isAvailable := func(byteCount int64) bool {
+		isAcquired := unhandledBytes.TryAcquire(byteCount)
+		if isAcquired {
+			unhandledBytes.Release(byteCount)
+		}
+		return isAcquired
+	}
+	testchain.WaitUntil(t, "the member's limit is reached", func() bool { return !isAvailable(1) })
+	testchain.WaitUntil(t, "the member's limit is released", func() bool { return isAvailable(maxUnhandledRPCBytes) })
+	// The timeout does not run between RPCs.
+	_, err = stream.Write(encodeRPC(t, &pubsubpb.Message{Topic: &topic, Data: []byte("b")}))
+	testchain.Check(t, err)
+	testchain.WaitUntil(t, "the second message is validated", func() bool { return validatedCount.Load() == 2 })
+}
