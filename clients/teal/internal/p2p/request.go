@@ -85,8 +85,13 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	defer cancel()
 	stream, err := h.openPeerStream(openCtx, current.id, requestProtocol)
 	if err == nil {
-		defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
-		err = h.exchangeFrames(stream, kind, request, timeout, receive)
+		defer context.AfterFunc(ctx, func() {
+			if errors.Is(context.Cause(ctx), wire.ErrRedundantResponse) {
+				_ = stream.Conn().Close()
+			}
+			_ = stream.Reset()
+		})()
+		err = h.exchangeFrames(observedStream{stream, ctx}, kind, request, timeout, receive)
 		if errors.Is(err, io.EOF) && !errors.Is(err, network.ErrReset) { // The reset by a closed connection wraps io.EOF too.
 			_ = stream.Close()
 			return nil
@@ -102,6 +107,18 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 		return fmt.Errorf("%w: %w", wire.ErrNotConnected, err)
 	}
 	return err
+}
+
+// observedStream reports each read to the observer of a request's ctx.
+type observedStream struct {
+	network.Stream
+	ctx context.Context
+}
+
+func (s observedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Stream.Read(buffer)
+	wire.ReportRead(s.ctx, byteCount)
+	return byteCount, err
 }
 
 func (h *Host) ensureMemberServeSlots(current *peer) (member uint64, slots chan struct{}) {

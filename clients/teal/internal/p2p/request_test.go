@@ -2,9 +2,11 @@ package p2p
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,5 +99,23 @@ func TestFailedOperationsAreLimitedForEachMemberAndSlot(t *testing.T) {
 	}
 	if expected := 2 * 3 * maxFailedOperationsPerSlot; handler.validationCount != expected {
 		t.Errorf("validations=%d for 2 members in 3 slots, expected %d", handler.validationCount, expected)
+	}
+}
+
+func TestRequestReportsPartialFramesAndClosesOnlyForARedundantResponse(t *testing.T) {
+	for _, cause := range []error{context.Canceled, wire.ErrRedundantResponse} {
+		server := startHost(t, time.Hour, new(testHandler))
+		server.host.SetStreamHandler(requestProtocol, func(stream network.Stream) {
+			_, _ = stream.Write(wire.NewFrame(wire.ResponseData, make([]byte, 100))[:50])
+		})
+		client := startHost(t, time.Hour, new(testHandler), server)
+		connections := client.host.Network().ConnsToPeer(server.host.ID())
+		ctx, cancel := context.WithCancelCause(t.Context())
+		err := client.Request(wire.WithReadObserver(ctx, func(int) { cancel(cause) }), server.ownKey, wire.RequestAncestors, nil, nil)
+		cancel(nil)
+		isClosed := slices.ContainsFunc(connections, network.Conn.IsClosed)
+		if expected := errors.Is(cause, wire.ErrRedundantResponse); err == nil || isClosed != expected {
+			t.Errorf("cause=%v: error=%v and is_closed=%t, expected an error and %t", cause, err, isClosed, expected)
+		}
 	}
 }

@@ -20,7 +20,14 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 		horizon := s.node.GetView().FinalizedHorizon
 		return slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return !status.FinalizedHorizon.IsAfter(horizon) })
 	}}
-	for anchor := anchors.fetchNext(ctx); anchor != nil; anchor = anchors.fetchNext(ctx) {
+	var laterAnchor *types.CheckpointAnchor
+	fetchNextAnchor := func() (anchor *types.CheckpointAnchor) {
+		if anchor, laterAnchor = laterAnchor, nil; anchor != nil {
+			return anchor
+		}
+		return anchors.fetchNext(ctx)
+	}
+	for anchor := fetchNextAnchor(); anchor != nil; anchor = fetchNextAnchor() {
 		isSupported := anchor.Manifest.Core.GetVersion() <= types.LatestVersion
 		if state, _ := s.node.GetSyncState(); state == StateUpgradeRequired && !isSupported {
 			continue
@@ -34,8 +41,8 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 		if block == nil {
 			continue
 		}
-		data := s.fetchChunks(ctx, anchor)
-		if data != nil {
+		var data []byte
+		if data, laterAnchor = s.fetchChunks(ctx, anchor); data != nil {
 			s.adoptAnchor(anchor, block, data, isReplayImpossible)
 			return
 		}

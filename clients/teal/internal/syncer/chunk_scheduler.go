@@ -18,14 +18,15 @@ const (
 	maxOpenChunkRequests = 2 * maxChunkRequests
 )
 
-// chunkRequest is one open request. err is set before it is sent as a result.
+// chunkRequest is one open request. hasStoredChunk and err are set before it is sent as a result.
 type chunkRequest struct {
 	*fetch
 	indices []uint64
 	// askedOwners has its own member, and those of the slow requests that it repeats.
-	askedOwners []quotaOwner
-	isRepeated  bool
-	err         error
+	askedOwners    []quotaOwner
+	isRepeated     bool
+	hasStoredChunk bool
+	err            error
 }
 
 // chunkScheduler spreads the requests of one download over the peers. It belongs to the goroutine of Run.
@@ -40,15 +41,21 @@ type chunkScheduler struct {
 	results   chan *chunkRequest
 }
 
-// runRequests returns once no request is open. It cancels the open ones when the download is complete or has stalled.
-func (c *chunkScheduler) runRequests(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
+// runRequests returns once no request is open. It cancels the open ones when the download is complete or has stalled,
+// or when it has found laterAnchor.
+func (c *chunkScheduler) runRequests(ctx context.Context) (laterAnchor *types.CheckpointAnchor) {
+	search := newLaterAnchorSearch(c.Syncer, c.anchor)
+	defer search.waitForRequests()
+	ctx, cancel := context.WithCancel(wire.WithReadObserver(ctx, c.pacer.countBytes))
 	defer cancel()
 	for {
 		timeout := c.markSlowRequests()
 		c.startRequests(ctx)
 		if len(c.open) == 0 {
-			return
+			return laterAnchor
+		}
+		if slices.ContainsFunc(c.open, func(request *chunkRequest) bool { return request.isSlow.Load() }) {
+			search.startRequestIfDue(ctx, c.hasFailed)
 		}
 		if ctx.Err() == nil && (c.current.isComplete() || c.abandonIfStalled()) {
 			cancel()
@@ -57,8 +64,19 @@ func (c *chunkScheduler) runRequests(ctx context.Context) {
 		select {
 		case <-c.wake: // A peer may have become live.
 		case <-c.clock.After(timeout):
+		case result := <-search.results:
+			if anchor := search.handleResult(result); anchor != nil && laterAnchor == nil {
+				laterAnchor = anchor
+				c.abandonCount++
+				cancel()
+				c.demoteSlowMembers()
+			}
 		case request := <-c.results:
 			c.open = slices.DeleteFunc(c.open, func(other *chunkRequest) bool { return other == request })
+			// A repetition that overtook its original, or ended before it was slow, has not shown a congested link.
+			if len(request.askedOwners) > 1 && (request.hasStoredChunk || !request.isSlow.Load()) {
+				c.pacer.resetDelay()
+			}
 			if request.err != nil {
 				c.missing = append(c.missing, c.current.selectMissing(request.indices)...)
 				c.hasFailed[request.status.Key] = true
@@ -89,7 +107,7 @@ func (c *chunkScheduler) abandonIfStalled() bool {
 		}
 		openOwners = append(openOwners, getQuotaOwner(request.status))
 	}
-	return c.abandonStalled(openOwners)
+	return !c.pacer.isReceiving() && c.abandonStalled(openOwners)
 }
 
 // demoteSlowMembers makes the members whose requests are cancelled as slow the last to be asked.
@@ -111,7 +129,7 @@ func (c *chunkScheduler) startRequests(ctx context.Context) {
 		c.missing = c.missing[len(batch):]
 	}
 	for _, request := range c.open {
-		if request.isSlow.Load() && !request.isRepeated {
+		if request.isSlow.Load() && !request.isRepeated && c.pacer.mayRepeat() {
 			request.isRepeated = c.startRequest(ctx, request.indices, request.askedOwners)
 		}
 	}
@@ -129,6 +147,9 @@ func (c *chunkScheduler) startRequest(ctx context.Context, indices []uint64, ask
 	}
 	request := &chunkRequest{
 		fetch: &fetch{Syncer: c.Syncer, ctx: ctx, status: server}, indices: indices, askedOwners: append(slices.Clone(askedOwners), getQuotaOwner(server)),
+	}
+	if len(askedOwners) > 0 {
+		c.pacer.recordRepeat()
 	}
 	c.open = append(c.open, request)
 	go func() {

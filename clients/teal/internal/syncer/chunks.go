@@ -28,10 +28,11 @@ func (s *Syncer) GetDownloadManifest(stateRoot types.Root) *types.StateManifest 
 	return nil
 }
 
-// fetchChunks returns the anchor's concatenated chunks, or nil if the peers cannot supply them all.
+// fetchChunks returns the anchor's concatenated chunks, or nil if the peers cannot supply them all, and then
+// possibly a verified laterAnchor from one that lacks them.
 // It takes on peers as they connect, because a new node starts with only its boot nodes, which all
 // other new nodes ask too. A peer whose request fails is not asked again for this anchor.
-func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor) []byte {
+func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor) (data []byte, laterAnchor *types.CheckpointAnchor) {
 	manifest := &anchor.Manifest
 	current := &download{stateRoot: anchor.GetAnchorHeader().StateRoot, manifest: manifest, data: make([]byte, manifest.GetDataSize()),
 		isStored: make([]atomic.Bool, manifest.GetChunkCount())}
@@ -50,11 +51,11 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 		Syncer: s, current: current, anchor: anchor.GetAnchorHeader().Position, missing: missing, hasFailed: map[types.EdKey]bool{},
 		results: make(chan *chunkRequest),
 	}
-	scheduler.runRequests(ctx)
+	laterAnchor = scheduler.runRequests(ctx)
 	if !current.isComplete() {
-		return nil
+		return nil, laterAnchor
 	}
-	return current.data
+	return current.data, nil
 }
 
 func (d *download) isComplete() bool { return d.doneCount.Load() == uint64(len(d.isStored)) }
@@ -78,6 +79,7 @@ func (s *Syncer) fetchChunkBatch(current *download, request *chunkRequest) error
 		if !current.isStored[index].Swap(true) {
 			s.node.ExitOnError(s.store.PutDownloadedChunk(current.manifest, index, chunk))
 			s.storeChunk(current, index, chunk)
+			request.hasStoredChunk = true
 		}
 		indices = indices[1:]
 		return nil

@@ -82,7 +82,10 @@ func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
 		syncer := New(servers, servers, SystemClock{}, chainStore, committee.NewVerifier(types.NewNetwork(types.Config{}, types.Root{})),
 			slog.New(slog.DiscardHandler))
 		result := make(chan []byte)
-		go func() { result <- syncer.fetchChunks(t.Context(), anchor) }()
+		go func() {
+			actual, _ := syncer.fetchChunks(t.Context(), anchor)
+			result <- actual
+		}()
 		synctest.Wait()
 		servers.statuses = append(servers.statuses, wire.PeerStatus{Key: lateKey})
 		syncer.Wake()
@@ -113,7 +116,8 @@ func TestSlowMemberDoesNotHoldItsChunks(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		start := time.Now()
-		if isComplete := bytes.Equal(syncer.fetchChunks(ctx, anchor), data); !isComplete || time.Since(start) != minSlowFetchTimeout {
+		actual, _ := syncer.fetchChunks(ctx, anchor)
+		if isComplete := bytes.Equal(actual, data); !isComplete || time.Since(start) != minSlowFetchTimeout {
 			t.Errorf("is_complete=%t after %s, expected the state after %s", isComplete, time.Since(start), minSlowFetchTimeout)
 		}
 	})

@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -41,12 +42,25 @@ type hedgedFetch[T any] struct {
 
 	askedKeys  []types.EdKey
 	slowOwners []quotaOwner
+
+	// The remaining fields belong to one call of fetchNext.
+	open []*hedgedRequest[T]
+	// deferred has the servers whose copies were cancelled, oldest first. They are asked again after all others.
+	deferred []*wire.PeerStatus
+	results  chan *hedgedRequest[T]
 }
 
-type hedgedResult[T any] struct {
-	server *wire.PeerStatus
-	value  *T
-	err    error
+// hedgedRequest is one open request. value and err are set before it is sent as a result.
+type hedgedRequest[T any] struct {
+	server    *wire.PeerStatus
+	cancel    context.CancelCauseFunc
+	startedAt time.Time
+	byteCount atomic.Int64
+	// olderByteCounts has the byteCount of each other open request at startedAt.
+	olderByteCounts map[*hedgedRequest[T]]int64
+	isDeferred      bool
+	value           *T
+	err             error
 }
 
 // fetchNext returns the first valid value from the peers that it has not asked before, or nil. It
@@ -54,62 +68,121 @@ type hedgedResult[T any] struct {
 func (h *hedgedFetch[T]) fetchNext(ctx context.Context) (value *T) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan hedgedResult[T])
-	var openOwners []quotaOwner
-	var latestServer *wire.PeerStatus
-	var slowTimeout <-chan time.Time // Not nil while the request to latestServer is open and not slow.
-	var stallTimeout <-chan time.Time
+	h.deferred, h.results = nil, make(chan *hedgedRequest[T])
+	var latest *hedgedRequest[T] // Not nil while it is open and not slow.
+	var tick <-chan time.Time
+	var stallsAt time.Time
 	for {
-		if slowTimeout == nil && ctx.Err() == nil {
-			latestServer = h.startRequest(ctx, results)
-			if latestServer != nil {
-				openOwners = append(openOwners, getQuotaOwner(latestServer))
-				slowTimeout, stallTimeout = h.clock.After(h.getSlowTimeout()), h.clock.After(h.getStallTimeout())
+		if latest == nil && ctx.Err() == nil && (len(h.open) == 0 || h.pacer.mayRepeat()) {
+			if latest = h.startRequest(ctx); latest != nil {
+				tick, stallsAt = h.clock.After(h.getSlowTimeout()), h.clock.Now().Add(h.getStallTimeout())
 			}
 		}
-		if len(openOwners) == 0 {
+		if len(h.open) == 0 {
 			return value
 		}
 		select {
 		case <-h.wake: // A peer may have become live.
-		case <-slowTimeout:
-			slowTimeout = nil
-			h.slowOwners = append(h.slowOwners, getQuotaOwner(latestServer))
-			h.reputation.setSlow(latestServer, true)
-		case <-stallTimeout:
-			if h.abandonStalled(openOwners) {
+		case <-tick:
+			tick = h.clock.After(h.getSlowTimeout())
+			if latest != nil {
+				h.slowOwners = append(h.slowOwners, getQuotaOwner(latest.server))
+				h.reputation.setSlow(latest.server, true)
+				latest = nil
+			}
+			h.cancelRedundantCopies()
+			if ctx.Err() == nil && !h.clock.Now().Before(stallsAt) && h.findUnaskedServer() == nil && h.abandonStalled(h.listServingOwners()) {
 				cancel()
+			}
+		case request := <-h.results:
+			h.open = slices.DeleteFunc(h.open, func(other *hedgedRequest[T]) bool { return other == request })
+			h.reputation.setSlow(request.server, false)
+			if request.isDeferred && !types.IsRejection(request.err) {
+				h.deferred = append(h.deferred, request.server)
 			} else {
-				stallTimeout = h.clock.After(h.slotDuration)
+				h.handleFailure(request.server, request.err)
 			}
-		case result := <-results:
-			openOwners = slices.DeleteFunc(openOwners, func(owner quotaOwner) bool { return owner == getQuotaOwner(result.server) })
-			h.reputation.setSlow(result.server, false)
-			h.handleFailure(result.server, result.err)
-			if result.server == latestServer {
-				slowTimeout = nil
+			// A request that ended before it was slow, or overtook an older one, has not shown a congested link.
+			if request == latest || request.err == nil && len(request.olderByteCounts) > 0 {
+				h.pacer.resetDelay()
 			}
-			if result.err == nil && value == nil {
-				value = result.value
+			if request == latest {
+				latest = nil
+			}
+			if request.err == nil && value == nil {
+				value = request.value
 				cancel()
 			}
 		}
 	}
 }
 
-// startRequest asks the next server and returns it, or nil if there is none.
-func (h *hedgedFetch[T]) startRequest(ctx context.Context, results chan<- hedgedResult[T]) *wire.PeerStatus {
+// cancelRedundantCopies cancels each request that receives data, but at most twice as fast as an older one.
+// The oldest stays open, so its bytes are never lost.
+func (h *hedgedFetch[T]) cancelRedundantCopies() {
+	for _, request := range h.open {
+		byteCount := request.byteCount.Load()
+		if byteCount < wire.MinProgressBytes || h.measureSince(request.startedAt) < rateWindowTimeouts*h.getSlowTimeout() {
+			continue
+		}
+		for older, startCount := range request.olderByteCounts {
+			if slices.Contains(h.open, older) && !older.isDeferred && byteCount <= 2*(older.byteCount.Load()-startCount) {
+				request.isDeferred = true
+				request.cancel(wire.ErrRedundantResponse)
+			}
+		}
+	}
+}
+
+// listServingOwners returns the members of the open and the deferred requests.
+func (h *hedgedFetch[T]) listServingOwners() (owners []quotaOwner) {
+	for _, request := range h.open {
+		owners = append(owners, getQuotaOwner(request.server))
+	}
+	for _, server := range h.deferred {
+		owners = append(owners, getQuotaOwner(server))
+	}
+	return owners
+}
+
+func (h *hedgedFetch[T]) findUnaskedServer() *wire.PeerStatus {
 	servers := slices.DeleteFunc(h.listServers(), func(status wire.PeerStatus) bool {
 		return slices.Contains(h.askedKeys, status.Key) || slices.Contains(h.slowOwners, getQuotaOwner(&status)) || !h.reputation.mayFetch(&status)
 	})
 	if len(servers) == 0 || len(h.askedKeys) == maxHedgedPeers {
 		return nil
 	}
-	server := &servers[0]
-	h.askedKeys = append(h.askedKeys, server.Key)
+	return &servers[0]
+}
+
+// startRequest asks the next server, or returns nil if there is none.
+func (h *hedgedFetch[T]) startRequest(ctx context.Context) *hedgedRequest[T] {
+	server := h.findUnaskedServer()
+	switch {
+	case server != nil:
+		h.askedKeys = append(h.askedKeys, server.Key)
+	case len(h.deferred) > 0:
+		server, h.deferred = h.deferred[0], h.deferred[1:]
+	default:
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	request := &hedgedRequest[T]{server: server, cancel: cancel, startedAt: h.clock.Now(), olderByteCounts: map[*hedgedRequest[T]]int64{}}
+	for _, older := range h.open {
+		request.olderByteCounts[older] = older.byteCount.Load()
+	}
+	if len(h.open) > 0 {
+		h.pacer.recordRepeat()
+	}
+	h.open = append(h.open, request)
+	ctx = wire.WithReadObserver(ctx, func(byteCount int) {
+		request.byteCount.Add(int64(byteCount))
+		h.pacer.countBytes(byteCount)
+	})
 	go func() {
-		value, err := h.fetchValue(&fetch{Syncer: h.Syncer, ctx: ctx, status: server})
-		results <- hedgedResult[T]{server, value, err}
+		defer cancel(nil)
+		request.value, request.err = h.fetchValue(&fetch{Syncer: h.Syncer, ctx: ctx, status: server})
+		h.results <- request
 	}()
-	return server
+	return request
 }

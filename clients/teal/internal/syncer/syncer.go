@@ -116,6 +116,7 @@ type Syncer struct {
 	backgroundFetch *fetch // The latest that was slow from its start.
 	// abandonCount is the number of stalled downloads since the last that succeeded.
 	abandonCount       int
+	pacer              repeatPacer
 	anchorAskedAt      time.Time
 	handoffsAskedAt    time.Time
 	handlePinnedHeader func(*types.BlockHeader)
@@ -123,7 +124,7 @@ type Syncer struct {
 
 // New returns a syncer that does nothing until Run.
 func New(node Node, peers Peers, clock Clock, chainStore *store.Store, verifier *committee.Verifier, logger *slog.Logger) *Syncer {
-	return &Syncer{
+	s := &Syncer{
 		node: node, peers: peers, clock: clock, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
 		wake: make(chan struct{}, 1), reputation: newReputation(clock, verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{},
 		progress:    Progress{Phase: "connecting"},
@@ -131,6 +132,8 @@ func New(node Node, peers Peers, clock Clock, chainStore *store.Store, verifier 
 		futureFetchTimes:   lru.New[types.EdKey, time.Time](maxTrackedPeers),
 		conflictLogLimiter: rate.Sometimes{Interval: verifier.GetDuration(conflictLogIntervalSlots)},
 	}
+	s.pacer.clock, s.pacer.slowTimeout = clock, s.getSlowTimeout()
+	return s
 }
 
 // Wake makes the syncer look at the node's state and its peers' statuses. It never blocks.
