@@ -25,7 +25,7 @@ const (
 )
 
 // UnverifiedExplanation tells the reader of a report what StatusUnverified means. It fits one AddtlInf.
-const UnverifiedExplanation = "a transfer with this UETR, accounts and amount settled; its details could not be compared"
+const UnverifiedExplanation = "a transfer with this UETR and amount settled; its accounts or details could not be compared"
 
 // isoStatusCodes reports an included transfer as pending, not as accepted
 // (ACSP), because its block may be reverted or may reject it. An unverified
