@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	iso4217 "github.com/bojanz/currency"
 )
@@ -66,6 +68,8 @@ type titleField struct {
 	// text is label and value together, without remarks and without currencyCodes.
 	text, label, value string
 	currencyCodes      []string
+	// writtenText has the cells of label and value, with their remarks.
+	writtenText string
 	// joinedValue is the longest amount that value and the next cells form. canBeSplit is set if an unquoted comma may be part of the value.
 	joinedValue string
 	canBeSplit  bool
@@ -134,11 +138,15 @@ func listTitleFields(rows *table) (fields []titleField) {
 			below := lines[lineIndex+1].fields
 			start, exists := slices.BinarySearchFunc(below, field.cellIndex, func(other titleField, cellIndex int) int { return other.cellIndex - cellIndex })
 			source, following := field, line.fields[index+1:]
-			if !exists || len(following) > 0 && (following[0].kind == labelNone || following[0].kind == field.kind) { // Otherwise it is a row of labels.
+			if !exists || len(following) > 0 && !field.isRowOfLabels(following[0], below[start]) {
 				source = field.takeValue(source, following)
 			}
 			if exists && !field.hasValue() && (field.kind != labelTotal || containsDigit(below[start].text)) {
 				source = field.takeValue(source, below[start:start+1])
+			}
+			field.writtenText = line.cells[field.cellIndex] + " " + lines[source.lineIndex].cells[source.cellIndex]
+			if field.kind == labelStatus && field.value == "" { // A word such as NOK is no currency here.
+				field.value = strings.Join(field.currencyCodes, " ")
 			}
 			if field.joinedValue = field.value; rows.reader.Comma == ',' && (field.kind == labelTotal || field.kind == labelCount) {
 				field.canBeSplit = lines[source.lineIndex].hasCommaAfterNumber(field.value)
@@ -153,6 +161,21 @@ func listTitleFields(rows *table) (fields []titleField) {
 		}
 	}
 	return fields
+}
+
+// isRowOfLabels reports whether next is another label. An unknown word is one only if the cell below has the form of f's value.
+func (f *titleField) isRowOfLabels(next, below titleField) bool {
+	if next.kind != labelNone {
+		return next.kind != f.kind
+	}
+	firstCharacter, _ := utf8.DecodeRuneInString(next.text)
+	isWord := unicode.IsLetter(firstCharacter) && len(next.currencyCodes) == 0 &&
+		!isAmountAffix(strings.ToUpper(next.text)) && !getCurrencyNamePattern().MatchString(next.text)
+	if f.kind == labelCurrency {
+		return isWord && isAmountAffix(below.text)
+	}
+	prefix, number, _ := splitAmount(below.text)
+	return isWord && f.kind != labelStatus && number != "" && isAmountAffix(prefix) // A status may be any word.
 }
 
 func (f *titleField) hasValue() bool {

@@ -15,6 +15,9 @@ const titlePrefix = "title:"
 var (
 	// getTitleCurrencyPattern matches "in USD" and "(USD)".
 	getTitleCurrencyPattern = compileLazyPattern(`(?i)(amounts? +)?(?:\bin +|\()([a-z]{3})\b`)
+	// getCurrencyNamePattern matches a currency's symbol, or the name of a common one.
+	getCurrencyNamePattern = compileLazyPattern(
+		`(?i)\p{Sc}|\b(?:euro|dollar|pound|sterling|franc|franken|yen|yuan|renminbi|rupee|peso|kron(?:a|e|er|or)|z[lł]oty|forint|koruna|lira|r(?:o?u)ble)s?\b`)
 	// getStateValuePattern tells a status from a region, after the label "State".
 	getStateValuePattern = compileLazyPattern(`(?i)cancel|hold|reject|draft|pending|void|approv|block|delet|stop|suspend`)
 )
@@ -50,10 +53,8 @@ func (b *fileBuilder) checkTitles(rows *table) (hasTotal bool, restriction error
 }
 
 func (b *fileBuilder) checkTitleField(field titleField) error {
-	for _, code := range field.currencyCodes {
-		if err := b.checkCurrency(code); err != nil && (field.kind == labelTotal || field.kind == labelCurrency) {
-			return err
-		}
+	if err := b.checkTitleCurrencies(field); err != nil && (field.kind == labelTotal || field.kind == labelCurrency) {
+		return err
 	}
 	switch field.kind {
 	case labelTotal:
@@ -76,6 +77,19 @@ func (b *fileBuilder) checkTitleField(field titleField) error {
 		return b.options.checkDateCell(field.value)
 	}
 	return nil
+}
+
+// checkTitleCurrencies checks the field's codes, or without one, the symbols and names anywhere in its cells.
+func (b *fileBuilder) checkTitleCurrencies(field titleField) (err error) {
+	for _, code := range field.currencyCodes {
+		err = cmp.Or(err, b.checkCurrency(code))
+	}
+	for _, name := range getCurrencyNamePattern().FindAllString(field.writtenText, -1) {
+		if len(field.currencyCodes) == 0 && !strings.HasPrefix(strings.ToUpper(name), b.options.Currency.Code) {
+			err = cmp.Or(err, b.checkCurrencyCell(name))
+		}
+	}
+	return err
 }
 
 // checkCurrencyName checks a currency that is not written as a code in upper case, such as "Euro", "978" or "$".

@@ -76,6 +76,37 @@ func TestSplitTitleTotalConfirmsNoAmount(t *testing.T) {
 	})
 }
 
+func TestTitleKeepsItsStatusAndCurrency(t *testing.T) {
+	for title, expected := range map[string]string{
+		"Status: NOK": "NOK", "Approved,NOK": "NOK", "Status,Count\nNOK,1": "NOK", "Status:": "", "State,ALL": "",
+		"Total ($),12.50": "$", "Total $: 12.50": "$", "Total (€),12.50": "", "Total (net),12.50": "", "Total (Euro),12.50": "",
+		"Total (US Dollar),12.50": "DOLLAR", "Total,12.50 (Swiss francs)": "FRANCS", "Total (pounds),Count\n12.50,1": "POUNDS",
+		"Currency of payments,US Dollar": "DOLLAR", "Currency of payments,Euro": "", "Multi-currency account,Frankfurt": "",
+	} {
+		checkRefusals(t, newOptions(t), map[string]string{title + "\n" + csvHeader + "U1,1,2,12.50\n": expected})
+	}
+}
+
+func TestUnknownLabelIsNoValueInARowOfLabels(t *testing.T) {
+	for _, test := range titleCases[:4] {
+		for _, other := range []string{"Bank", "Prepared by", "Approver 2"} {
+			for _, value := range []string{test.validValues[0], test.invalidValues[0]} {
+				for _, title := range []string{test.labels[0] + ";" + other + "\n" + value + ";Alder", other + ";" + test.labels[0] + "\nAlder;" + value} {
+					err := findRefusal(title+"\n"+strings.ReplaceAll(cleanCSV, ",", ";"), newOptions(t))
+					if isValid := value == test.validValues[0]; (err == nil) != isValid {
+						t.Errorf("title=%q: error=%v, expected isPaid=%t", title, err, isValid)
+					}
+				}
+			}
+		}
+	}
+	checkRefusals(t, newOptions(t), map[string]string{
+		"Currency,usd\nEUR\n" + cleanCSV: "USD", "Currency,Dollar\nEUR\n" + cleanCSV: "DOLLAR", "Count,3\n2\n" + cleanCSV: "count=",
+		"Total,USD 1234.57\n1234.57\n" + cleanCSV: "USD", "Count,Prepared by\n5,Alice\n" + cleanCSV: "count=",
+		"State,CANCELLED\n2027\n" + cleanCSV: "CANCELLED",
+	})
+}
+
 func TestTitleAndColumnAreIgnoredSeparately(t *testing.T) {
 	formatFile := func(date string) string {
 		return "Date,2026-03-09\nuetr,sender,recipient,amount,date\nU1,0,1,12.50," + date + "\n"

@@ -142,6 +142,20 @@ func TestResavedMessageIsNoNewPayment(t *testing.T) {
 	}
 }
 
+// In ISO-8859-2, the bytes of ÓŁ are also one character of UTF-8.
+func TestOnlyAnIDMarksAMessageAsResaved(t *testing.T) {
+	for _, element := range []string{"MsgId", "InstrId", "EndToEndId", "TxId"} {
+		text := editPacs("<UETR>U1</UETR>", "", "<!--transaction-->", "<RmtInf><Ustrd>SPÓŁKA</Ustrd></RmtInf>")
+		text = `<?xml version="1.0" encoding="ISO-8859-2"?>` + strings.Replace(text, "</"+element+">", "ł</"+element+">", 1)
+		original, err := charmap.ISO8859_2.NewEncoder().String(text)
+		requireNoError(t, err)
+		requireNoError(t, findRefusal(original, newOptions(t)))
+		requireError(t, findRefusal(text, newOptions(t)), "UTF-8")
+		prefixed := regexp.MustCompile(`<(/?)([A-Z])`).ReplaceAllString(strings.ReplaceAll(text, "xmlns=", "xmlns:p="), "<${1}p:$2")
+		requireError(t, findRefusal(prefixed, newOptions(t)), "UTF-8")
+	}
+}
+
 func TestDeclaredEncodingRestrictsOnlyADerivedUETR(t *testing.T) {
 	for name, entry := range listEntryPoints(t) {
 		for id, isResaved := range map[string]bool{"März": true, "mensilità": true, "M&#228;rz &#321;": false, "&#195;&#164;": false} {

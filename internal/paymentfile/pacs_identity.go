@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -58,9 +59,13 @@ func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) 
 var errResavedIDs = errors.New("the file has UTF-8 text, which is not the encoding that its XML declaration names and would change a derived UETR; " +
 	"import the original file, or declare UTF-8")
 
+// derivationElements have the free text from which a UETR is derived.
+var derivationElements = []string{"MsgId", "InstrId", "EndToEndId", "TxId"}
+
 // utf8Detector receives the bytes of a document before their conversion, which character references and trimming have not changed.
 type utf8Detector struct {
-	hasUTF8Text bool   // Some text between two tags is valid UTF-8, and not ASCII.
+	hasUTF8Text bool // Some text of an id is valid UTF-8, and not ASCII.
+	isInID      bool
 	text        []byte // Since the last tag's start.
 }
 
@@ -70,10 +75,20 @@ func (d *utf8Detector) Write(data []byte) (int, error) {
 			d.text = append(d.text, value)
 			continue
 		}
-		d.hasUTF8Text = d.hasUTF8Text || utf8.Valid(d.text) && utf8.RuneCount(d.text) < len(d.text)
+		if name, isEndTag := parseTagName(d.text); slices.Contains(derivationElements, string(name)) {
+			d.isInID = !isEndTag
+		}
+		d.hasUTF8Text = d.hasUTF8Text || d.isInID && utf8.Valid(d.text) && utf8.RuneCount(d.text) < len(d.text)
 		d.text = d.text[:0]
 	}
 	return len(data), nil
+}
+
+// parseTagName returns the local name of the tag whose "<" precedes text.
+func parseTagName(text []byte) (name []byte, isEndTag bool) {
+	name, isEndTag = bytes.CutPrefix(text, []byte("/"))
+	name = name[:max(0, bytes.IndexAny(name, "> \t\r\n"))]
+	return name[bytes.IndexByte(name, ':')+1:], isEndTag
 }
 
 // getSenderIdentifier returns the first identifier of the sender, whatever --parties and --mapping say.
