@@ -111,7 +111,7 @@ func (n *Network) sendRequest(ctx context.Context, key types.EdKey, request wire
 	}
 	for err == nil {
 		var data []byte
-		data, err = readResponseFrame(stream, getResponseLimit(request.Kind), timeout)
+		data, err = readResponseFrame(ctx, stream, getResponseLimit(request.Kind), timeout)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
@@ -125,10 +125,14 @@ func (n *Network) sendRequest(ctx context.Context, key types.EdKey, request wire
 	return err
 }
 
-func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {
+func readResponseFrame(ctx context.Context, stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {
 	extendDeadline := func() { _ = stream.SetReadDeadline(time.Now().Add(timeout)) } // The read reports a closed stream.
 	extendDeadline()
-	kind, data, err := wire.ReadFrame(wire.NewProgressReader(stream, extendDeadline), func(kind byte) int {
+	reader := wire.NewProgressReader(stream, func() {
+		extendDeadline()
+		wire.ReportProgress(ctx)
+	})
+	kind, data, err := wire.ReadFrame(reader, func(kind byte) int {
 		if kind == wire.ResponseData {
 			return dataLimit
 		}

@@ -38,8 +38,13 @@ func TestFrameTimesOutOnlyBelowTheMinimumRate(t *testing.T) {
 					_, _ = writer.Write(chunk) // It fails once the reader has given up.
 				}
 			})
-			if _, err := readResponseFrame(pipeStream{pipe: reader}, wire.ChunkFrameLimit, timeout); !errors.Is(err, expectedErr) {
+			progressCount := 0
+			ctx := wire.WithProgress(t.Context(), func() { progressCount++ })
+			if _, err := readResponseFrame(ctx, pipeStream{pipe: reader}, wire.ChunkFrameLimit, timeout); !errors.Is(err, expectedErr) {
 				t.Errorf("bytes_per_second=%d: error=%v, expected %v", bytesPerSecond, err, expectedErr)
+			}
+			if expectedErr == nil && progressCount != 8 {
+				t.Errorf("progress count=%d for 256 KiB, expected 8", progressCount)
 			}
 			_ = reader.Close()
 			writing.Wait()

@@ -25,17 +25,16 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	if f.chain.Archive.JoinStoredHistory() {
 		return true
 	}
-	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.GetEarliestSlot() })
 	isTowardPin := view.IsPinPending && !f.chain.IsPinUnfinalized(view)
-	if isTowardPin {
-		peers = f.machine.selectPinBackfillPeers(peers)
-	}
-	if len(peers) == 0 {
-		return false
+	listPeers := func() []Peer {
+		peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.GetEarliestSlot() })
+		if isTowardPin {
+			peers = f.machine.selectPinBackfillPeers(peers)
+		}
+		return rotatePeers(peers, attempt)
 	}
 	backfill := &blockBackfill{child: view.Earliest, earliestSlot: view.GetEarliestSlot()}
-	first := attempt % len(peers)
-	request := hedgedRequest{Fetcher: f, peers: slices.Concat(peers[first:], peers[:first]), isFailureFinal: true, fetch: func(source *server) error {
+	request := hedgedRequest{Fetcher: f, listPeers: listPeers, isFailureFinal: true, fetch: func(source *server) error {
 		err := backfill.fetchAncestors(source)
 		if isTowardPin {
 			f.machine.recordPinResponse(source.peer, err)
@@ -86,4 +85,10 @@ func (b *blockBackfill) fetchAncestors(source *server) error {
 		return nil
 	}
 	return err
+}
+
+// rotatePeers returns peers, starting at the one that attempt selects.
+func rotatePeers(peers []Peer, attempt int) []Peer {
+	first := attempt % max(len(peers), 1)
+	return slices.Concat(peers[first:], peers[:first])
 }

@@ -126,9 +126,9 @@ func (s *server) syncToAnchor() error {
 
 // fetchAnchorBlock asks this server first, and returns the block with the server that has sent it.
 func (s *server) fetchAnchorBlock(header *types.BlockHeader) (*types.Block, *server, error) {
-	others := slices.DeleteFunc(s.listPeersWithFinalized(header), func(peer Peer) bool { return peer == s.peer })
+	listPeers := func() []Peer { return append([]Peer{s.peer}, s.listPeersWithFinalized(header)...) }
 	var blocks sync.Map
-	request := hedgedRequest{Fetcher: s.Fetcher, peers: append([]Peer{s.peer}, others...), fetch: func(source *server) error {
+	request := hedgedRequest{Fetcher: s.Fetcher, listPeers: listPeers, fetch: func(source *server) error {
 		block, err := source.fetchBlock(header.Root())
 		blocks.Store(source, block)
 		return err

@@ -116,16 +116,8 @@ func (r *chunkRound) hedgeStalledRequests(ctx context.Context) {
 		if ctx.Err() != nil || len(missing) == 0 {
 			return
 		}
-		var idlePeers, otherPeers []Peer
-		for _, peer := range r.listServers() {
-			if _, isIdle := r.idlePeers.Load(peer); isIdle {
-				idlePeers = append(idlePeers, peer)
-			} else {
-				otherPeers = append(otherPeers, peer)
-			}
-		}
 		slices.Reverse(missing) // The workers start at the other end.
-		request := hedgedRequest{Fetcher: r.Fetcher, peers: append(idlePeers, otherPeers...), fetch: func(source *server) error {
+		request := hedgedRequest{Fetcher: r.Fetcher, listPeers: r.listHedgePeers, fetch: func(source *server) error {
 			return r.fetchChunks(source, missing[:min(len(missing), wire.MaxChunksPerRequest)])
 		}}
 		if source, err := request.runRequests(ctx); err == nil {
@@ -161,4 +153,17 @@ func (r *chunkRound) fetchChunks(source *server, indices []int) error {
 		return wire.ErrUnavailable
 	}
 	return err
+}
+
+// listHedgePeers returns the servers, the idle ones first.
+func (r *chunkRound) listHedgePeers() []Peer {
+	var idlePeers, otherPeers []Peer
+	for _, peer := range r.listServers() {
+		if _, isIdle := r.idlePeers.Load(peer); isIdle {
+			idlePeers = append(idlePeers, peer)
+		} else {
+			otherPeers = append(otherPeers, peer)
+		}
+	}
+	return append(idlePeers, otherPeers...)
 }

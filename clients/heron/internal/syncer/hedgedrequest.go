@@ -2,77 +2,186 @@ package syncer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// hedgedRequest asks another member for the same data while a response is slow (SYNC-FETCH-3). The slow
-// request stays open until another one succeeds, since its server may be the only one that has the data.
+const (
+	// While nothing arrives, the delay before a further request doubles maxDoublingCount times.
+	maxDoublingCount = 3
+	// While bytes arrive, the requests after the second start trialIntervalTimeouts frame timeouts apart.
+	trialIntervalTimeouts = 16
+	// trialSteps is the number of progress reports after which a duplicate's rate is compared with the leading request's.
+	trialSteps = 256 << 10 / wire.MinProgressBytes
+)
+
+// hedgedRequest asks another member for the same data while a response is slow (SYNC-FETCH-3). The request
+// that has received most stays open until another one succeeds, since its server may be the only one that has
+// the data. A duplicate that is not much faster is cancelled, since the node's own link may be the bottleneck.
 type hedgedRequest struct {
 	*Fetcher
-	// peers are asked in order, and only one of a member at a time.
-	peers []Peer
+	// listPeers returns the current candidates. They are asked in order, and only one of a member at a time.
+	listPeers func() []Peer
 	// isFailureFinal leaves the retry to the caller when every request so far has failed.
 	isFailureFinal bool
 	// fetch may run concurrently for several servers.
 	fetch func(source *server) error
 
-	mutex       sync.Mutex
-	openMembers map[Peer]bool
-	winner      *server
-	err         error
+	// requestEnded wakes the worker that waits to start the next request.
+	requestEnded chan struct{}
+	mutex        sync.Mutex
+	// open is in the order of the starts.
+	open []*openRequest
+	// cancelledPeers are asked again after all others, and failedPeers never.
+	cancelledPeers, failedPeers []Peer
+	// hedgeCount counts the requests that started because the open ones were slow.
+	hedgeCount int
+	// The next request starts after a delay from lastProgressAt or from intervalStartedAt, or at once if isRetryDue.
+	lastProgressAt, intervalStartedAt time.Time
+	isRetryDue                        bool
+	winner                            *server
+	err                               error
+}
+
+// openRequest is one server's part of a hedgedRequest, whose mutex guards it.
+type openRequest struct {
+	peer   Peer
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stepCount counts its progress reports, and leaderStepCount those of the requests ahead of it since its first.
+	stepCount, leaderStepCount int
+	hasFrame                   bool
 }
 
 // runRequests returns the first server for which fetch succeeded, or the latest error.
 func (h *hedgedRequest) runRequests(ctx context.Context) (*server, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h.openMembers, h.err = map[Peer]bool{}, wire.ErrUnavailable
-	var workers []func()
-	nextStart := make(chan struct{})
-	close(nextStart)
-	for _, peer := range h.peers {
-		start, following := nextStart, make(chan struct{})
-		nextStart = following
-		workers = append(workers, func() {
-			startNext := sync.OnceFunc(func() { close(following) })
-			defer startNext()
-			<-start
-			if ctx.Err() == nil && h.requestFrom(ctx, peer, startNext) {
-				cancel()
+	h.requestEnded, h.err = make(chan struct{}, 1), wire.ErrUnavailable
+	startSemaphore := make(chan struct{}, 1)
+	h.network.RunParallel(slices.Repeat([]func(){func() {
+		defer cancel()
+		for {
+			startSemaphore <- struct{}{}
+			request := h.waitForStart(ctx)
+			<-startSemaphore
+			if request == nil || h.runRequest(request) {
+				return
 			}
-		})
-	}
-	h.network.RunParallel(workers)
+		}
+	}}, types.MaxMembers))
 	if h.winner != nil {
 		return h.winner, nil
 	}
 	return nil, h.err
 }
 
-// requestFrom calls onSlow if peer's response is slow, and reports whether the other requests should end.
-func (h *hedgedRequest) requestFrom(ctx context.Context, peer Peer, onSlow func()) (isFinal bool) {
-	h.mutex.Lock()
-	isMemberOpen, openCount := h.openMembers[peer.getQuotaID()], len(h.openMembers)
-	h.openMembers[peer.getQuotaID()] = true
-	h.mutex.Unlock()
-	if isMemberOpen {
-		return false
+// waitForStart returns the next request once it is due, or nil if there will be none.
+func (h *hedgedRequest) waitForStart(ctx context.Context) *openRequest {
+	for ctx.Err() == nil {
+		request, wait := h.startIfDue(ctx)
+		if wait == 0 {
+			return request
+		}
+		select {
+		case <-ctx.Done():
+		case <-h.requestEnded:
+		case <-time.After(wait):
+		}
 	}
-	// If the node's own link is slow, each further copy slows the others. So the delay doubles with each open request.
-	const maxDoublingCount = 3
-	delay := h.machine.getFrameTimeout() << min(openCount, maxDoublingCount)
-	timer := time.AfterFunc(delay, onSlow)
-	defer timer.Stop()
-	source := &server{Fetcher: h.Fetcher, ctx: ctx, peer: peer, onFrame: func() { timer.Reset(delay) }}
+	return nil
+}
+
+// startIfDue returns a new request, or the time to wait before the next call, or neither if all requests have ended for good.
+func (h *hedgedRequest) startIfDue(ctx context.Context) (*openRequest, time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.winner != nil || h.isFailureFinal && len(h.open) == 0 && len(h.failedPeers) > 0 {
+		return nil, 0
+	}
+	timeout, isHedge := h.machine.getFrameTimeout(), len(h.open) > 0 && !h.isRetryDue
+	if isHedge {
+		interval := timeout
+		if h.hedgeCount > 0 {
+			interval *= trialIntervalTimeouts
+		}
+		if wait := min(timeout<<min(h.hedgeCount, maxDoublingCount)-time.Since(h.lastProgressAt), interval-time.Since(h.intervalStartedAt)); wait > 0 {
+			return nil, wait
+		}
+	}
+	peers := slices.DeleteFunc(h.listPeers(), func(peer Peer) bool {
+		return slices.Contains(h.failedPeers, peer) ||
+			slices.ContainsFunc(h.open, func(request *openRequest) bool { return request.peer.getQuotaID() == peer.getQuotaID() })
+	})
+	if len(peers) == 0 && len(h.open) == 0 {
+		return nil, 0
+	} else if len(peers) == 0 {
+		return nil, timeout // A peer may become live.
+	}
+	if isHedge {
+		h.hedgeCount++
+	}
+	request := &openRequest{peer: slices.MinFunc(peers, func(a, b Peer) int { return slices.Index(h.cancelledPeers, a) - slices.Index(h.cancelledPeers, b) })}
+	request.ctx, request.cancel = context.WithCancel(ctx)
+	h.open, h.isRetryDue = append(h.open, request), false
+	h.lastProgressAt, h.intervalStartedAt = time.Now(), time.Now()
+	return request, 0
+}
+
+// runRequest reports whether the request succeeded.
+func (h *hedgedRequest) runRequest(request *openRequest) bool {
+	defer request.cancel()
+	ctx := wire.WithProgress(request.ctx, func() { h.recordProgress(request) })
+	source := &server{Fetcher: h.Fetcher, ctx: ctx, peer: request.peer, onFrame: func() { h.recordFrame(request) }}
 	err := h.fetch(source)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.openMembers, peer.getQuotaID())
-	if h.err = err; err == nil && h.winner == nil {
+	index := slices.Index(h.open, request)
+	h.open, h.err = slices.Delete(h.open, index, index+1), err
+	switch {
+	case err == nil && h.winner == nil:
 		h.winner = source
+	case request.ctx.Err() != nil:
+		h.cancelledPeers = append(slices.DeleteFunc(h.cancelledPeers, func(peer Peer) bool { return peer == request.peer }), request.peer)
+		h.intervalStartedAt = time.Now()
+	default:
+		h.failedPeers = append(h.failedPeers, request.peer)
+		h.isRetryDue = h.isRetryDue || index == len(h.open) && !request.hasFrame
 	}
-	return err == nil || h.isFailureFinal && len(h.openMembers) == 0
+	select {
+	case h.requestEnded <- struct{}{}:
+	default:
+	}
+	return err == nil
+}
+
+func (h *hedgedRequest) recordFrame(request *openRequest) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	request.hasFrame, h.isRetryDue = true, false
+	h.lastProgressAt, h.intervalStartedAt = time.Now(), time.Now()
+}
+
+// recordProgress cancels each duplicate that has had its trial and is at most twice as fast as the requests ahead of it.
+func (h *hedgedRequest) recordProgress(request *openRequest) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastProgressAt = time.Now()
+	request.stepCount++
+	if request.ctx.Err() != nil {
+		return
+	}
+	for _, other := range h.open {
+		if other.hasFrame || other.stepCount == 0 || other.stepCount >= request.stepCount {
+			continue
+		}
+		other.leaderStepCount++
+		if other.stepCount >= trialSteps && other.stepCount <= 2*other.leaderStepCount {
+			other.cancel()
+		}
+	}
 }
