@@ -30,9 +30,9 @@ type slowLinkNode struct {
 	// getStepDuration returns the time that a peer's uplink needs for one step.
 	getStepDuration func(peerIndex byte) time.Duration
 	// All responses share the downlink, which needs downlinkStepDuration for one step.
-	downlink             chan struct{}
-	downlinkStepDuration time.Duration
-	stepCount            atomic.Int64
+	downlink                chan struct{}
+	downlinkStepDuration    time.Duration
+	stepCount, requestCount atomic.Int64
 }
 
 func newSlowLinkNode(t *testing.T, network *fixture.Network, slowKind byte, peers ...*testNode) *slowLinkNode {
@@ -43,6 +43,9 @@ func newSlowLinkNode(t *testing.T, network *fixture.Network, slowKind byte, peer
 }
 
 func (n *slowLinkNode) Request(ctx context.Context, peer types.EdKey, request wire.Frame, handle func([]byte) error) error {
+	if request.Kind == n.slowKind {
+		n.requestCount.Add(1)
+	}
 	return n.testNode.Request(ctx, peer, request, func(data []byte) error {
 		for step := 0; request.Kind == n.slowKind && step < fullFrameSteps; step++ {
 			select {
@@ -109,6 +112,9 @@ func TestSlowDownlinkCarriesAboutOneCopyOfABlock(t *testing.T) {
 		n.runUntilSettled()
 		n.checkStateAndHead(t, syncer.Ready, blocks[20])
 		checkStepCount(1)
+		if count := n.requestCount.Load(); count != 2 {
+			t.Fatalf("the anchor block was requested %d times, expected 2: the first request, and the one that step 5 requires", count)
+		}
 		missingCount := n.Chain.GetView().GetEarliestSlot()
 		n.runBackfill()
 		checkStepCount(missingCount - n.Chain.GetView().GetEarliestSlot())
@@ -120,5 +126,62 @@ func TestAnchorBlockIsRequestedFromPeersThatConnectLater(t *testing.T) {
 		network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 		server := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true))
 		newSlowLinkNode(t, network, wire.RequestAncestors, server, server).checkJoinThroughFirstPeer(t)
+	})
+}
+
+func TestChunksAreRequestedFromPeersThatConnectLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+		server := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true, network.MakeTransfers(1, nil, 1, 5)...))
+		newSlowLinkNode(t, network, wire.RequestChunks, server, server).checkJoinThroughFirstPeer(t)
+	})
+}
+
+// SYNC-FETCH-3, step 6: only the slow peer has the block and the state of its anchor.
+func TestSlowDownloadChangesToALaterAnchor(t *testing.T) {
+	for name, kind := range map[string]byte{"block": wire.RequestAncestors, "chunks": wire.RequestChunks} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+				blocks := network.ExtendChain(network.Genesis, 61, true, network.MakeTransfers(1, nil, 1, 5)...)
+				outdated, current := newTestNode(t, network, chain.Options{}, blocks[:21]), newTestNode(t, network, chain.Options{RetainEpochs: 1}, blocks)
+				n := newSlowLinkNode(t, network, kind, outdated, current)
+				n.checkJoinThroughFirstPeer(t)
+				if actual, expected := n.Chain.GetView().Finalized.Root, current.Chain.GetView().Checkpoint.Root; actual != expected {
+					t.Fatalf("finalized root=%s, expected the later checkpoint %s", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+// NODE-STORE-3: the block takes longer than the repair's timeout, and is too recent for the backfill.
+func TestDamagedBlockIsRepairedOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+		blocks := network.ExtendChain(network.Genesis, 5, true, network.MakeTransfers(1, nil, 1, 5)...)
+		n := newSlowLinkNode(t, network, wire.RequestAncestors, newTestNode(t, network, chain.Options{}, blocks))
+		n.downlinkStepDuration = n.Config.Slots(20) / fullFrameSteps
+		fixture.ImportBlocks(t, n.Chain, blocks...)
+		database := n.Chain.Store
+		zeroFirstBlock(t, database)
+		readBlock := func() error {
+			_, err := database.ReadBlock(database.GetEntry(blocks[0].Root))
+			return err
+		}
+		if readBlock() == nil {
+			t.Fatal("the block is readable, expected damage")
+		}
+		for attempt := 0; !database.IsBlockUnavailable(blocks[0].Root); attempt++ {
+			if attempt == 2 {
+				t.Fatal("the block is not marked as unavailable after two timeouts")
+			}
+			n.runSlots(9)
+			n.Fetcher.RepairBlocks(t.Context(), attempt)
+		}
+		n.Fetcher.RepairBlocks(t.Context(), 0)
+		if err := readBlock(); err != nil {
+			t.Fatalf("error=%v for the block, expected a repair", err)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,15 +16,20 @@ import (
 
 const maxReplaySlots = 64
 
-// download is the state that a checkpoint sync is fetching.
+// download is a verified anchor whose block and state a checkpoint sync fetches.
 type download struct {
-	stateRoot types.Root
-	chunks    *state.Chunks
+	anchor *types.CheckpointAnchor
+	header *types.BlockHeader
+	chunks *state.Chunks
+	// peer has sent the anchor.
+	peer Peer
+	// lackingPeers have answered unavailable for the block or a chunk.
+	lackingPeers sync.Map
 }
 
 // FindDownload returns the chunks of the state that is being downloaded, if it has stateRoot (REQ-CHUNKS-2).
 func (f *Fetcher) FindDownload(stateRoot types.Root) *state.Chunks {
-	if current := f.download.Load(); current != nil && current.stateRoot == stateRoot {
+	if current := f.download.Load(); current != nil && current.header.StateRoot == stateRoot {
 		return current.chunks
 	}
 	return nil
@@ -73,25 +79,35 @@ func (s *server) syncCheckpoint() bool {
 	return false
 }
 
-func (s *server) syncToAnchor() error {
+func (s *server) fetchVerifiedAnchor() (*download, error) {
 	anchor, err := requestOne[types.CheckpointAnchor](s, wire.RequestAnchor, nil)
 	if err == nil {
 		err = s.verifyRecord(&anchor.Record, anchor.Headers)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	header, chunks, err := proof.VerifyAnchor(&s.chain.Rules.Config, anchor)
 	if err != nil {
-		return s.rejectData(err)
+		return nil, s.rejectData(err)
 	}
 	if err := s.checkAnchorAncestry(&anchor.Manifest.Core); err != nil {
-		return err
+		return nil, err
 	}
 	parameters := state.Parameters{UpgradeVersion: anchor.Manifest.Core.UpgradeVersion, UpgradeSlot: anchor.Manifest.Core.UpgradeSlot}
 	if version := parameters.GetVersion(header.GetSlot()); version > types.HighestVersion {
-		return rule.NewError("FC-UPGRADE-1", rule.CodeUnsupportedVersion, "the anchor has version=%d, expected at most %d", version, types.HighestVersion)
+		return nil, rule.NewError("FC-UPGRADE-1", rule.CodeUnsupportedVersion, "the anchor has version=%d, expected at most %d", version, types.HighestVersion)
 	}
+	chunks.Reuse(s.chain.GetView().HeadState)
+	return &download{anchor: anchor, header: header, chunks: chunks, peer: s.peer}, nil
+}
+
+func (s *server) syncToAnchor() error {
+	d, err := s.fetchVerifiedAnchor()
+	if err != nil {
+		return err
+	}
+	header := d.header
 	if entry := s.chain.FindInTree(header.Root()); entry != nil {
 		s.knownAnchor.Store(&entry.Root)
 		return fmt.Errorf("the anchor block at position=%d is in the tree, so the node replays from it", header.Position)
@@ -101,44 +117,56 @@ func (s *server) syncToAnchor() error {
 	if header.Position.IsAtOrBefore(view.Finalized.Header.Position) || header.Position.IsAtOrBefore(view.Head.Header.Position) && !s.task.isHistoryUnavailable {
 		return fmt.Errorf("anchor position=%d, expected above the head's %d", header.Position, view.Head.Header.Position)
 	}
-	chunks.Reuse(view.HeadState)
-	isOnlyDownload := s.download.CompareAndSwap(nil, &download{header.StateRoot, chunks})
+	isOnlyDownload := s.download.CompareAndSwap(nil, d)
 	if !isOnlyDownload {
 		return errors.New("another task started a download while this one was slow")
 	}
 	defer s.download.Store(nil)
 	s.task.isDownloading.Store(true)
 	defer s.task.isDownloading.Store(false)
-	block, blockServer, err := s.fetchAnchorBlock(header)
-	if err != nil {
-		return err
+	for {
+		var later *download
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.network.RunParallel([]func(){
+			func() {
+				defer cancel()
+				err = s.downloadCheckpoint(ctx, d)
+			},
+			func() {
+				defer cancel()
+				later = s.waitForLaterAnchor(ctx, d)
+			},
+		})
+		if err == nil || later == nil {
+			return err
+		}
+		s.chain.Logger.Info("checkpoint sync changes to a later anchor, since peers lack the previous one", "rule", "SYNC-FETCH-3",
+			"slot", later.header.GetSlot(), "previous_slot", d.header.GetSlot())
+		d = later
+		s.download.Store(d)
 	}
-	if err := s.downloadChunks(s.ctx, header, chunks); err != nil {
-		return err
-	}
-	anchorState := chunks.BuildState()
-	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
-		return blockServer.rejectData(err)
-	}
-	s.chain.TrustAnchorChain(anchor)
-	return s.adoptCheckpoint(&anchor.Record, block, anchorState)
 }
 
-// fetchAnchorBlock asks this server first, and returns the block with the server that has sent it.
-func (s *server) fetchAnchorBlock(header *types.BlockHeader) (*types.Block, *server, error) {
-	listPeers := func() []Peer { return append([]Peer{s.peer}, s.listPeersWithFinalized(header)...) }
-	var blocks sync.Map
-	request := hedgedRequest{Fetcher: s.Fetcher, listPeers: listPeers, fetch: func(source *server) error {
-		block, err := source.fetchBlock(header.Root())
-		blocks.Store(source, block)
-		return err
-	}}
-	source, err := request.runRequests(s.ctx)
+// downloadCheckpoint fetches and adopts d's block and state. It asks the anchor's server first for the block.
+func (f *Fetcher) downloadCheckpoint(ctx context.Context, d *download) error {
+	listPeers := func() []Peer { return append([]Peer{d.peer}, f.listPeersWithFinalized(d.header)...) }
+	block, blockServer, err := fetchHedged(ctx, f, listPeers, func(source *server) (*types.Block, error) {
+		block, err := source.fetchBlock(d.header.Root())
+		d.recordResponse(source.peer, err)
+		return block, err
+	})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	block, _ := blocks.Load(source)
-	return block.(*types.Block), source, nil
+	if err := f.downloadChunks(ctx, d); err != nil {
+		return err
+	}
+	anchorState := d.chunks.BuildState()
+	if err := proof.VerifyAnchorBlock(f.chain.Rules, block, d.header.Root(), anchorState); err != nil {
+		return blockServer.rejectData(err)
+	}
+	f.chain.TrustAnchorChain(d.anchor)
+	return f.adoptCheckpoint(&d.anchor.Record, block, anchorState)
 }
 
 func (f *Fetcher) listPeersWithFinalized(header *types.BlockHeader) []Peer {

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/state"
-	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -25,8 +23,9 @@ const (
 // chunkDownload fetches the missing chunks of one state.
 type chunkDownload struct {
 	*Fetcher
-	header *types.BlockHeader
-	chunks *state.Chunks
+	target *download
+	// restartCount counts the rounds that were ended for further peers.
+	restartCount int
 	// failedPeers take no part in later rounds.
 	failedPeers sync.Map
 	// savedRoots keeps two copies of a chunk from being written to one file at once.
@@ -40,16 +39,26 @@ type chunkRound struct {
 	stallTimer *time.Timer
 	// idlePeers have a worker that has found no further request.
 	idlePeers sync.Map
+	// hedgeWinner has answered the latest hedged request, and gets the next one.
+	hedgeWinner atomic.Pointer[Peer]
+	// stallShift counts the doublings of stallTimer's duration.
+	stallShift atomic.Int64
+	// cancel ends the round.
+	cancel context.CancelFunc
 }
 
-func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader, chunks *state.Chunks) error {
+func (f *Fetcher) downloadChunks(ctx context.Context, target *download) error {
+	header, chunks := target.header, target.chunks
 	for _, index := range chunks.ListMissing() {
 		if data := f.chain.Store.ReadSavedChunk(chunks.GetChunkRoot(index)); data != nil {
 			_ = chunks.Add(index, data) // A damaged chunk stays missing.
 		}
 	}
-	d := &chunkDownload{Fetcher: f, header: header, chunks: chunks}
+	d := &chunkDownload{Fetcher: f, target: target}
 	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		peers := d.listServers()
 		if len(peers) == 0 {
 			return fmt.Errorf("no peer serves %d of the %d chunks of state %s", len(missing), chunks.Count(), header.StateRoot)
@@ -60,17 +69,17 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 }
 
 func (d *chunkDownload) listServers() []Peer {
-	return slices.DeleteFunc(d.listPeersWithFinalized(d.header), func(peer Peer) bool {
+	return slices.DeleteFunc(d.listPeersWithFinalized(d.target.header), func(peer Peer) bool {
 		_, hasFailed := d.failedPeers.Load(peer)
 		return hasFailed
 	})
 }
 
 func (d *chunkDownload) runRound(ctx context.Context, peers []Peer, missing []int) {
-	round := &chunkRound{chunkDownload: d, stallTimer: time.NewTimer(d.machine.getFrameTimeout())}
-	defer round.stallTimer.Stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	round := &chunkRound{chunkDownload: d, stallTimer: time.NewTimer(d.machine.getFrameTimeout()), cancel: cancel}
+	defer round.stallTimer.Stop()
 	requestsPerPeer := min(maxChunkRequests/len(peers), maxChunkRequestsPerPeer)
 	requestLength := min(max(len(missing)/(len(peers)*requestsPerPeer), 1), wire.MaxChunksPerRequest)
 	requests := make(chan []int, len(missing))
@@ -92,74 +101,123 @@ func (d *chunkDownload) runRound(ctx context.Context, peers []Peer, missing []in
 	d.network.RunParallel(append(workers, func() {
 		defer cancel()
 		round.hedgeStalledRequests(ctx)
+	}, func() {
+		defer cancel()
+		d.waitForFurtherPeers(ctx, peers)
 	}))
+}
+
+// waitForFurtherPeers returns when a new round would have more peers than are left of peers, or ctx ends. A
+// restart discards the partial chunks, so the interval of the check doubles with each one.
+func (d *chunkDownload) waitForFurtherPeers(ctx context.Context, peers []Peer) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(d.machine.getFrameTimeout() << d.restartCount):
+		}
+		servers := d.listServers()
+		remainingPeers := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !slices.Contains(servers, peer) })
+		if len(remainingPeers) < min(len(servers), maxChunkPeers) {
+			d.restartCount++
+			return
+		}
+	}
 }
 
 func (r *chunkRound) fetchQueued(source *server, requests <-chan []int) {
 	for indices := range requests {
-		if err := r.fetchChunks(source, indices); err != nil {
-			r.failedPeers.Store(source.peer, true)
+		missing := r.target.chunks.ListMissing()
+		indices = slices.DeleteFunc(slices.Clone(indices), func(index int) bool { return !slices.Contains(missing, index) })
+		if len(indices) > 0 && r.fetchChunks(source, indices) != nil {
 			return
 		}
 	}
 	r.idlePeers.Store(source.peer, true)
 }
 
-// hedgeStalledRequests asks other members for the missing chunks whenever none arrives, until there is none or ctx ends (SYNC-FETCH-3).
+// hedgeStalledRequests asks other members for the missing chunks whenever none arrives, until ctx ends (SYNC-FETCH-3).
+// The node's own link may be the bottleneck. So it starts with one chunk and doubles that
+// count while it outpaces the workers, and otherwise doubles the stall's duration.
 func (r *chunkRound) hedgeStalledRequests(ctx context.Context) {
-	for {
+	const maxStallShift = 4
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
+			return
 		case <-r.stallTimer.C:
 		}
-		missing := r.chunks.ListMissing()
-		if ctx.Err() != nil || len(missing) == 0 {
-			return
+		for count := 1; r.hedgeLastChunks(ctx, count); count = min(2*count, wire.MaxChunksPerRequest) {
+			r.stallShift.Store(0)
 		}
-		slices.Reverse(missing) // The workers start at the other end.
-		request := hedgedRequest{Fetcher: r.Fetcher, listPeers: r.listHedgePeers, fetch: func(source *server) error {
-			return r.fetchChunks(source, missing[:min(len(missing), wire.MaxChunksPerRequest)])
-		}}
-		if source, err := request.runRequests(ctx); err == nil {
-			r.idlePeers.Store(source.peer, true)
-		}
-		r.stallTimer.Reset(r.machine.getFrameTimeout())
+		r.stallShift.Store(min(r.stallShift.Load()+1, maxStallShift))
+		r.resetStallTimer()
 	}
 }
 
+// hedgeLastChunks fetches up to count missing chunks, and reports whether the workers got at most half as many others meanwhile.
+func (r *chunkRound) hedgeLastChunks(ctx context.Context, count int) (isFaster bool) {
+	missing := r.target.chunks.ListMissing()
+	if len(missing) == 0 {
+		return false
+	}
+	slices.Reverse(missing) // The workers start at the other end.
+	indices := missing[:min(len(missing), count)]
+	request := hedgedRequest{Fetcher: r.Fetcher, listPeers: r.listHedgePeers, fetch: func(source *server) error { return r.fetchChunks(source, indices) }}
+	source, err := request.runRequests(ctx)
+	if err != nil {
+		return false
+	}
+	r.hedgeWinner.Store(&source.peer)
+	return len(missing)-len(r.target.chunks.ListMissing())-len(indices) <= len(indices)/2
+}
+
+func (r *chunkRound) resetStallTimer() {
+	r.stallTimer.Reset(r.machine.getFrameTimeout() << r.stallShift.Load())
+}
+
 func (r *chunkRound) fetchChunks(source *server, indices []int) error {
-	request := &wire.ChunksRequest{StateRoot: r.header.StateRoot}
+	request := &wire.ChunksRequest{StateRoot: r.target.header.StateRoot}
 	for _, index := range indices {
 		request.Indices = append(request.Indices, uint64(index))
 	}
 	reportProgress := func() {
-		r.setProgress(PhaseState, uint64(r.chunks.Count()-len(r.chunks.ListMissing())), uint64(r.chunks.Count()))
+		r.setProgress(PhaseState, uint64(r.target.chunks.Count()-len(r.target.chunks.ListMissing())), uint64(r.target.chunks.Count()))
 	}
 	reportProgress()
 	err := source.sendRequest(wire.RequestChunks, request, len(indices), func(data []byte) error {
-		if err := r.chunks.Add(indices[0], data); err != nil {
+		if err := r.target.chunks.Add(indices[0], data); err != nil {
 			return rule.Reject(err)
 		}
-		r.stallTimer.Reset(r.machine.getFrameTimeout())
-		root := r.chunks.GetChunkRoot(indices[0])
+		r.resetStallTimer()
+		root := r.target.chunks.GetChunkRoot(indices[0])
 		if _, isSaved := r.savedRoots.LoadOrStore(root, true); !isSaved {
 			r.chain.Store.SaveChunk(root, data)
 		}
 		indices = indices[1:]
 		reportProgress()
+		if len(r.target.chunks.ListMissing()) == 0 {
+			r.cancel()
+		}
 		return nil
 	})
 	if err == nil && len(indices) > 0 {
-		return wire.ErrUnavailable
+		err = wire.ErrUnavailable
+	}
+	r.target.recordResponse(source.peer, err)
+	if err != nil && source.ctx.Err() == nil {
+		r.failedPeers.Store(source.peer, true)
 	}
 	return err
 }
 
-// listHedgePeers returns the servers, the idle ones first.
+// listHedgePeers returns the servers: the latest winner, the idle ones, and the others.
 func (r *chunkRound) listHedgePeers() []Peer {
 	var idlePeers, otherPeers []Peer
 	for _, peer := range r.listServers() {
-		if _, isIdle := r.idlePeers.Load(peer); isIdle {
+		if winner := r.hedgeWinner.Load(); winner != nil && *winner == peer {
+			idlePeers = slices.Insert(idlePeers, 0, peer)
+		} else if _, isIdle := r.idlePeers.Load(peer); isIdle {
 			idlePeers = append(idlePeers, peer)
 		} else {
 			otherPeers = append(otherPeers, peer)

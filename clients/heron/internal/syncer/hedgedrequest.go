@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// While nothing arrives, the delay before a further request doubles maxDoublingCount times.
+	// While nothing has arrived, the delay before a further request doubles maxDoublingCount times.
 	maxDoublingCount = 3
-	// While bytes arrive, the requests after the second start trialIntervalTimeouts frame timeouts apart.
-	trialIntervalTimeouts = 16
+	// These delays, in frame timeouts, apply to the requests after the second once part of a large frame has arrived, and once a duplicate
+	// has been cancelled. They are long because its server may have queued a whole stream window, which the link still has to carry.
+	receivingDelayTimeouts, cancelledDelayTimeouts = 16, 64
 	// trialSteps is the number of progress reports after which a duplicate's rate is compared with the leading request's.
 	trialSteps = 256 << 10 / wire.MinProgressBytes
 )
@@ -40,11 +41,11 @@ type hedgedRequest struct {
 	cancelledPeers, failedPeers []Peer
 	// hedgeCount counts the requests that started because the open ones were slow.
 	hedgeCount int
-	// The next request starts after a delay from lastProgressAt or from intervalStartedAt, or at once if isRetryDue.
-	lastProgressAt, intervalStartedAt time.Time
-	isRetryDue                        bool
-	winner                            *server
-	err                               error
+	// The next request starts after a delay from delayStartedAt, or at once if isRetryDue.
+	delayStartedAt time.Time
+	isRetryDue     bool
+	winner         *server
+	err            error
 }
 
 // openRequest is one server's part of a hedgedRequest, whose mutex guards it.
@@ -104,14 +105,8 @@ func (h *hedgedRequest) startIfDue(ctx context.Context) (*openRequest, time.Dura
 		return nil, 0
 	}
 	timeout, isHedge := h.machine.getFrameTimeout(), len(h.open) > 0 && !h.isRetryDue
-	if isHedge {
-		interval := timeout
-		if h.hedgeCount > 0 {
-			interval *= trialIntervalTimeouts
-		}
-		if wait := min(timeout<<min(h.hedgeCount, maxDoublingCount)-time.Since(h.lastProgressAt), interval-time.Since(h.intervalStartedAt)); wait > 0 {
-			return nil, wait
-		}
+	if wait := h.getDelay() - time.Since(h.delayStartedAt); isHedge && wait > 0 {
+		return nil, wait
 	}
 	peers := slices.DeleteFunc(h.listPeers(), func(peer Peer) bool {
 		return slices.Contains(h.failedPeers, peer) ||
@@ -128,8 +123,20 @@ func (h *hedgedRequest) startIfDue(ctx context.Context) (*openRequest, time.Dura
 	request := &openRequest{peer: slices.MinFunc(peers, func(a, b Peer) int { return slices.Index(h.cancelledPeers, a) - slices.Index(h.cancelledPeers, b) })}
 	request.ctx, request.cancel = context.WithCancel(ctx)
 	h.open, h.isRetryDue = append(h.open, request), false
-	h.lastProgressAt, h.intervalStartedAt = time.Now(), time.Now()
+	h.delayStartedAt = time.Now()
 	return request, 0
+}
+
+// getDelay returns the wait for a frame after which a further request starts. The caller holds h.mutex.
+func (h *hedgedRequest) getDelay() time.Duration {
+	timeout := h.machine.getFrameTimeout()
+	switch {
+	case h.hedgeCount == 0 || !slices.ContainsFunc(h.open, func(request *openRequest) bool { return request.stepCount > 0 }):
+		return timeout << min(h.hedgeCount, maxDoublingCount)
+	case len(h.cancelledPeers) == 0:
+		return timeout * receivingDelayTimeouts
+	}
+	return timeout * cancelledDelayTimeouts
 }
 
 // runRequest reports whether the request succeeded.
@@ -147,7 +154,6 @@ func (h *hedgedRequest) runRequest(request *openRequest) bool {
 		h.winner = source
 	case request.ctx.Err() != nil:
 		h.cancelledPeers = append(slices.DeleteFunc(h.cancelledPeers, func(peer Peer) bool { return peer == request.peer }), request.peer)
-		h.intervalStartedAt = time.Now()
 	default:
 		h.failedPeers = append(h.failedPeers, request.peer)
 		h.isRetryDue = h.isRetryDue || index == len(h.open) && !request.hasFrame
@@ -163,14 +169,13 @@ func (h *hedgedRequest) recordFrame(request *openRequest) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	request.hasFrame, h.isRetryDue = true, false
-	h.lastProgressAt, h.intervalStartedAt = time.Now(), time.Now()
+	h.delayStartedAt = time.Now()
 }
 
 // recordProgress cancels each duplicate that has had its trial and is at most twice as fast as the requests ahead of it.
 func (h *hedgedRequest) recordProgress(request *openRequest) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastProgressAt = time.Now()
 	request.stepCount++
 	if request.ctx.Err() != nil {
 		return
@@ -184,4 +189,20 @@ func (h *hedgedRequest) recordProgress(request *openRequest) {
 			other.cancel()
 		}
 	}
+}
+
+// fetchHedged returns the first value that fetch gives for one of the peers, with the server that has sent it.
+func fetchHedged[T any](ctx context.Context, f *Fetcher, listPeers func() []Peer, fetch func(*server) (*T, error)) (*T, *server, error) {
+	var values sync.Map
+	request := hedgedRequest{Fetcher: f, listPeers: listPeers, fetch: func(source *server) error {
+		value, err := fetch(source)
+		values.Store(source, value)
+		return err
+	}}
+	source, err := request.runRequests(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	value, _ := values.Load(source)
+	return value.(*T), source, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -14,7 +15,7 @@ import (
 // repairTimeoutSlots bounds the time for which requests for a damaged block give 500.
 const repairTimeoutSlots = 8
 
-// RepairBlocks requests each damaged block from one peer, which it chooses by attempt, and marks the
+// RepairBlocks requests each damaged block from the peers, starting at the one that attempt selects, and marks the
 // block as unavailable after repairTimeoutSlots (NODE-STORE-3). Calls must not overlap.
 func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 	now, deadlines := f.chain.Clock.Monotonic(), map[types.Root]time.Duration{}
@@ -40,14 +41,26 @@ func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 }
 
 func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt int) error {
-	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot <= entry.Header.GetSlot() })
-	if len(peers) == 0 {
+	listPeers := func() []Peer {
+		return rotatePeers(f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot <= entry.Header.GetSlot() }), attempt)
+	}
+	if len(listPeers()) == 0 {
 		return wire.ErrUnavailable
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.machine.config.Slots(repairTimeoutSlots)) // A slow response must not suspend that timeout.
-	defer cancel()
-	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
-	block, err := source.fetchBlock(entry.Root)
+	var block *types.Block
+	var source *server
+	var err error
+	ctx, cancel := context.WithCancel(ctx)
+	f.network.RunParallel([]func(){
+		func() {
+			defer cancel()
+			block, source, err = fetchHedged(ctx, f, listPeers, func(source *server) (*types.Block, error) { return source.fetchBlock(entry.Root) })
+		},
+		func() {
+			defer cancel()
+			f.waitForRepairTimeout(ctx)
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -56,4 +69,19 @@ func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt i
 		return err
 	}
 	return source.rejectData(err)
+}
+
+// waitForRepairTimeout returns when ctx ends, or a damaged block is due to be marked as unavailable, which a slow response
+// must not delay. Once all are marked, a request has no deadline, since a full block on a slow link may never meet one.
+func (f *Fetcher) waitForRepairTimeout(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(f.machine.config.Slots(repairTimeoutSlots)):
+		}
+		if slices.ContainsFunc(f.chain.Store.ListDamagedBlocks(), func(damaged store.DamagedBlock) bool { return !f.chain.Store.IsBlockUnavailable(damaged.Root) }) {
+			return
+		}
+	}
 }
