@@ -134,7 +134,7 @@ func explainStatus(status sdk.TransferStatus) string {
 	case status.Status == sdk.StatusIncluded:
 		return "It is in a block that is not finalized, so it may still be reverted. Do not book it yet, and do not pay again."
 	case status.Status == outbox.StatusUnverified:
-		return "A transfer with this UETR, accounts and amount has settled, but its business details could not be compared. Do not pay again."
+		return "A transfer with this UETR and amount has settled, but its accounts or business details could not be compared. Do not pay again."
 	case !status.Finalized:
 		return "It is in no block yet, and may still settle. Do not pay again."
 	case status.Status == sdk.StatusSettled:
