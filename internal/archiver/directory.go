@@ -37,7 +37,7 @@ const (
 )
 
 // directory is an archive that this process has locked. A file gets its name once it is durable, and is listed afterwards.
-// Files with different ranges may be written concurrently.
+// Files may be added concurrently.
 type directory struct {
 	path        string
 	genesisRoot types.Root
@@ -45,6 +45,8 @@ type directory struct {
 	lock        *flock.Flock
 	// creationMutex keeps a writer from using a new subdirectory before it is durable.
 	creationMutex sync.Mutex
+	// commitMutex is held from the test of a new block file for an overlap until it is listed.
+	commitMutex sync.Mutex
 
 	mutex    sync.Mutex // Guards the next fields after openDirectory.
 	manifest archive.Manifest
@@ -318,8 +320,40 @@ func (d *directory) writeManifest(minAge time.Duration) error {
 	return err
 }
 
-// addFile lists a file that writeFile has written, and the handoffs that its record needs.
-func (d *directory) addFile(fileRange archive.Range, handoffs types.Handoffs) error {
+var errOverlap = errors.New("the range overlaps a listed file")
+
+// isWritable reports whether fileRange overlaps no listed file, or is that of a damaged one.
+func (d *directory) isWritable(fileRange archive.Range) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !slices.ContainsFunc(d.manifest.Files, func(entry archive.FileEntry) bool {
+		isReplaced := entry.IsDamaged && entry.Range == fileRange
+		return !isReplaced && entry.Range.From.IsBefore(fileRange.End) && fileRange.From.IsBefore(entry.Range.End)
+	})
+}
+
+// addFile stores and lists the block file that write produces, and the handoffs that its record needs.
+// It discards the file if a concurrent repair has stored a part of fileRange. The rest remains a gap.
+func (d *directory) addFile(fileRange archive.Range, handoffs types.Handoffs, write func(*bufio.Writer) error) error {
+	unlock := func() {}
+	defer func() { unlock() }()
+	err := d.writeFile(fileRange.GetFileName(), func(output *bufio.Writer) error {
+		if err := write(output); err != nil {
+			return err
+		}
+		d.commitMutex.Lock()
+		unlock = d.commitMutex.Unlock
+		if !d.isWritable(fileRange) {
+			return errOverlap
+		}
+		return nil
+	})
+	if errors.Is(err, errOverlap) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
 	d.putHandoffs(handoffs)
 	d.putEntry(d.inspectFile(fileRange, false))
 	return d.writeManifest(manifestInterval)

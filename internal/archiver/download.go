@@ -95,7 +95,7 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 			return checker.checkBlock(client.GetFinalizedBlock(ctx, plan.ids[index]))
 		})
 	})
-	err := e.directory.writeFile(plan.GetFileName(), func(output *bufio.Writer) (err error) {
+	err := e.directory.addFile(plan.Range, plan.handoffs, func(output *bufio.Writer) (err error) {
 		writer := archive.NewFileWriter(output, e.options.Chain.GenesisRoot)
 		for block, err := range blocks {
 			if err != nil {
@@ -111,13 +111,10 @@ func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan 
 		_, err = writer.Finish(plan.Range, plan.record)
 		return err
 	})
-	switch {
-	case nodeError != nil:
+	if nodeError != nil {
 		return nodeError, nil
-	case err != nil:
-		return nil, err
 	}
-	return nil, e.directory.addFile(plan.Range, plan.handoffs)
+	return nil, err
 }
 
 // readBlocks yields the blocks that readBlock returns for the indices below count, in order. It calls readBlock concurrently.

@@ -89,6 +89,9 @@ var errWrite = errors.New("cannot write")
 // That is an error only if the sources fail for another reason than missing history.
 func (e *Exporter) ExportUntil(ctx context.Context, last types.Position) error {
 	failure := e.exportRetainedBlocks(ctx, last)
+	if !errors.Is(failure, errWrite) {
+		failure = selectFailure(failure, e.repairFromNodes(ctx))
+	}
 	if !errors.Is(failure, errWrite) { // Only an archive may have the last blocks.
 		failure = selectFailure(failure, e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last))
 	}
@@ -113,6 +116,16 @@ func (e *Exporter) exportRetainedBlocks(ctx context.Context, last types.Position
 		from = next.From
 	}
 	failure := e.exportRange(archive.WithOnlyLocation(ctx, e.options.Path), archive.Range{From: from, End: endOfChain}, last)
+	return selectFailure(failure, e.commitManifest())
+}
+
+// repairFromNodes is repairFiles for the blocks that the nodes serve, and will prune. It waits for no other archive,
+// and returns no error for blocks that the nodes lack.
+func (e *Exporter) repairFromNodes(ctx context.Context) error {
+	failure := e.repairFiles(archive.WithOnlyLocation(ctx, e.options.Path))
+	if errors.Is(failure, sdk.ErrHistoryUnavailable) {
+		failure = nil
+	}
 	return selectFailure(failure, e.commitManifest())
 }
 
@@ -152,7 +165,7 @@ func rankFailure(failure error) int {
 }
 
 // repairFiles replaces the damaged files and fills the gaps, as far as the sources serve their blocks.
-// It writes only before the end of the last file, and so may run during exportRetainedBlocks.
+// It writes only before the end of the last file, and so may run during exportRetainedBlocks. Of two concurrent repairs, the first to finish a file stores it.
 func (e *Exporter) repairFiles(ctx context.Context) (failure error) {
 	for _, entry := range e.directory.getManifest().Files {
 		if !entry.IsDamaged || e.directory.checkFile(entry) { // An operator may have put a copy there.

@@ -11,26 +11,22 @@ import (
 )
 
 // FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
-// Repairs run concurrently, so a large, slow or forged archive delays no block that the nodes will prune.
+// Repairs from the nodes, and those from every source, each have a goroutine. So a large, slow or forged archive delays no block that
+// the nodes will prune.
 func (e *Exporter) FollowChain(ctx context.Context) {
-	repairRequests := make(chan struct{}, 1)
-	var repairs sync.WaitGroup
-	defer repairs.Wait()
-	defer close(repairRequests)
-	repairs.Go(func() {
-		for range repairRequests {
-			e.repairUntilDone(ctx)
-		}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	requestFullRepair := e.startWorker(ctx, &workers, e.repairFromAllSources)
+	requestNodeRepair := e.startWorker(ctx, &workers, func(ctx context.Context) error {
+		defer requestFullRepair() // Started together, both would download the same blocks.
+		return e.repairFromNodes(ctx)
 	})
 	for isPending := true; ctx.Err() == nil; {
 		finalized, err := e.findFinalizedPosition(ctx)
 		if err == nil && (isPending || !finalized.IsBefore(e.getFileTarget(e.getNextPosition()))) {
 			err = e.exportDueFiles(ctx, finalized)
 			isPending = err != nil
-			select {
-			case repairRequests <- struct{}{}:
-			default: // One is queued.
-			}
+			requestNodeRepair()
 		}
 		e.waitForNextAttempt(ctx, err)
 	}
@@ -52,19 +48,38 @@ func (e *Exporter) exportDueFiles(ctx context.Context, finalized types.Position)
 	return nil
 }
 
-// repairUntilDone ends when the archive lacks only what no source serves, or with ctx.
-func (e *Exporter) repairUntilDone(ctx context.Context) {
-	for ctx.Err() == nil {
-		err := e.completeArchive(ctx, *e.last.Load(), nil)
-		if err := e.GetStatus().CheckComplete(); err != nil && ctx.Err() == nil {
-			e.options.Logger.Error("history is missing", "error", err)
+// startWorker runs job after each call of requestRun, and repeats it until it succeeds. The worker ends with ctx.
+func (e *Exporter) startWorker(ctx context.Context, workers *sync.WaitGroup, job func(context.Context) error) (requestRun func()) {
+	requests := make(chan struct{}, 1)
+	requestRun = func() {
+		select {
+		case requests <- struct{}{}:
+		default: // One is queued.
 		}
-		e.directory.scrubFiles(ctx, followScrubBytes)
-		if err == nil {
-			return
-		}
-		e.waitForNextAttempt(ctx, err)
 	}
+	workers.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-requests:
+				if err := job(ctx); err != nil {
+					e.waitForNextAttempt(ctx, err)
+					requestRun()
+				}
+			}
+		}
+	})
+	return requestRun
+}
+
+// repairFromAllSources returns nil if the archive lacks only what no source serves.
+func (e *Exporter) repairFromAllSources(ctx context.Context) error {
+	err := e.completeArchive(ctx, *e.last.Load(), nil)
+	if err := e.GetStatus().CheckComplete(); err != nil && ctx.Err() == nil {
+		e.options.Logger.Error("history is missing", "error", err)
+	}
+	e.directory.scrubFiles(ctx, followScrubBytes)
+	return err
 }
 
 // waitForNextAttempt logs err, unless it is nil, and sleeps for a slot.
