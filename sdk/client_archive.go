@@ -9,6 +9,9 @@ import (
 	"puddlewick.example/puddlewick/sdk/archive"
 )
 
+// GetArchive returns Options.Archive, which may be nil.
+func (c *Client) GetArchive() *archive.Archive { return c.archive }
+
 // GetFinalizedBlock is GetBlockByRoot for a block that may be only in Options.Archive.
 func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
 	readNode := func() (*types.SignedBlock, error) {

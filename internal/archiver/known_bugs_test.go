@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/audit"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/archive"
@@ -110,4 +111,18 @@ func TestVerifyDoesNotBlameTheManifestForAForgedLastRecord(t *testing.T) {
 		t.Fatalf("verification=%+v, expected it to list file=%s", result, name)
 	}
 	knownbugs.ExpectFailure(t, slices.Contains(result.DamagedFiles, archive.ManifestName), "damaged_files=%v, expected only the block file", result.DamagedFiles)
+}
+
+// Bug 1472: an audit prefers one location for a whole replay, so it fails if each location has another forged file.
+func TestAuditCombinesArchivesWithDifferentForgedFiles(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	other := &fixture{Network: f.Network, t: t, path: f.copyArchive()}
+	f.rewriteFile(0, forgeries["omitted inner block"])
+	other.rewriteFile(1, forgeries["omitted inner block"])
+	network, err := sdk.OpenNetwork(f.ServeBank(t).NetworkPath)
+	f.requireNoError(err)
+	_, err = audit.RunArchive(t.Context(), network, f.openArchive(f.path, other.path), nil)
+	knownbugs.ExpectFailure(t, err != nil, "error=%v, expected none", err)
 }

@@ -32,18 +32,20 @@ func RunArchive(ctx context.Context, network *sdk.Network, source *archive.Archi
 	if err != nil {
 		return summary, err
 	}
-	target := origin.Block.Header
-	if len(latest.Files) > 0 {
-		record, err := source.GetFinalityProof(ctx, latest.Files[len(latest.Files)-1].Range.GetLast())
-		if err == nil {
-			err = proofs.NewVerifier(network.GetChain(), origin.State.Core.Sets.Active).VerifyFromGenesis(latest.Handoffs, record)
+	return tryLocations(ctx, source, func(ctx context.Context) (Summary, error) {
+		target := origin.Block.Header
+		if len(latest.Files) > 0 {
+			record, err := source.GetFinalityProof(ctx, latest.Files[len(latest.Files)-1].Range.GetLast())
+			if err == nil {
+				err = proofs.NewVerifier(network.GetChain(), origin.State.Core.Sets.Active).VerifyFromGenesis(latest.Handoffs, record)
+			}
+			if err != nil {
+				return summary, fmt.Errorf("the last finality proof: %w", err)
+			}
+			target = record.SourceHeader
 		}
-		if err != nil {
-			return summary, fmt.Errorf("the last finality proof: %w", err)
-		}
-		target = record.SourceHeader
-	}
-	return replayHistory(ctx, genesis, archivedHistory{source}, target, summary, onBlock)
+		return replayHistory(ctx, genesis, archivedHistory{source}, target, summary, onBlock)
+	})
 }
 
 // archivedHistory implements history.

@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/url"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
 )
 
 // downloadConcurrency is the number of blocks that are requested at once.
@@ -44,7 +47,30 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	return replayHistory(ctx, genesis, client, target, summary, onBlock)
+	result, err := tryLocations(ctx, client.GetArchive(), func(ctx context.Context) (Summary, error) {
+		return replayHistory(ctx, genesis, client, target, summary, onBlock)
+	})
+	if err != nil && client.GetArchive() != nil {
+		err = fmt.Errorf("%w; the blocks that the node lacks are from archive=%s, so the node may be correct: check each with `archive verify`",
+			err, client.GetArchive())
+	}
+	return result, err
+}
+
+// tryLocations repeats a failed replay with each location of source, which may be nil, as the first one. Only the replay proves an
+// archive's blocks. Unlike sdk.TrySources, it never prefers an archive to the node, whose wrong block must fail the audit.
+func tryLocations(ctx context.Context, source *archive.Archive, replay func(context.Context) (Summary, error)) (Summary, error) {
+	summary, err := replay(ctx)
+	if _, isNodeUnreachable := errors.AsType[*url.Error](err); err == nil || source == nil || isNodeUnreachable {
+		return summary, err
+	}
+	orders := slices.Collect(source.ListSourceOrders(ctx))
+	for index := 0; len(orders) > 1 && index < len(orders) && ctx.Err() == nil; index++ {
+		if summary, err := replay(orders[len(orders)-1-index]); err == nil { // The first order has probably just failed.
+			return summary, nil
+		}
+	}
+	return summary, err
 }
 
 // history is a node or an archive.

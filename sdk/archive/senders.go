@@ -16,6 +16,9 @@ import (
 // An entry is the sender (4 bytes), the count of its transfers (4) and the nonce of the first (8).
 const senderEntryBytes = 16
 
+// maxSkippedTimeouts silent files are skipped by one search. Each takes a progressTimeout, during which no other location is asked.
+const maxSkippedTimeouts = 1
+
 // nonceRange is a sender's transfers in one file. Their nonces are consecutive.
 type nonceRange struct {
 	first uint64
@@ -88,6 +91,7 @@ type IncludedTransfer struct {
 func (a *Archive) FindTransfer(ctx context.Context, sender, nonce uint64) (IncludedTransfer, error) {
 	return querySources(ctx, a, func(s *source, manifest *Manifest) (IncludedTransfer, error) {
 		var failure error
+		timeoutCount := 0
 		for low, high := 0, len(manifest.Files); low < high; {
 			middle := (low + high) / 2
 			next := middle
@@ -97,8 +101,13 @@ func (a *Archive) FindTransfer(ctx context.Context, sender, nonce uint64) (Inclu
 					nonces, err = findSender(content, sender)
 					return err
 				})
-				if err != nil && !IsFileFailure(err) {
-					return IncludedTransfer{}, err
+				if errors.Is(err, errNoProgress) {
+					timeoutCount++
+				}
+				if err != nil && !IsFileFailure(err) { // It concerns one file if the manifest is still readable.
+					if _, manifestError := s.refreshManifest(ctx); manifestError != nil || timeoutCount > maxSkippedTimeouts {
+						return IncludedTransfer{}, err
+					}
 				}
 				failure = cmp.Or(failure, err) // The transfer is probably in another file.
 			}
