@@ -13,3 +13,13 @@ Two options were rejected by reasoning. Repairs in the appending loop would let 
 **Test.** `TestFollowRepairsANewGapBeforeTheNodePrunesIt` fails without the fix. `TestOverlappingFileOfASlowerRepairIsDiscarded` covers the overlap. Its script passes.
 
 **Cost.** One more goroutine, and one more attempt at the nodes for each gap and damaged file in each pass. Both repairs may download the same file.
+
+On a devnet with one transfer and loaded cores, the programs before and after the fixes of 1562, 1566 and 1567 alternated three times, without a fault. The figures are CPU seconds, lowest to highest.
+
+| Input | Command | Before | After |
+|---|---|---|---|
+| From 30 slots | `export` | 0.29 to 0.34 | 0.30 to 0.34 |
+| | `audit` | 0.26 to 0.35 | 0.27 to 0.33 |
+| From 100 slots | `export` | 0.68 to 0.88 | 0.69 to 1.04 |
+| | `audit` | 0.69 to 1.00 | 0.75 to 0.91 |
+| Both | `transfer status` | 0.04 to 0.05 | 0.05 |
