@@ -74,3 +74,18 @@ The corrections added 213 lines to the package's 4,608, more than half of them f
 | A return, mean of 5,000 | 55 to 77 µs | 60 to 74 µs |
 
 The slowest of 22 hostile titles of 60 KB took 146 ms of elapsed time.
+
+## Second corrections
+
+A further independent test (model-labelled) found [1560](bug-1560-split-total-with-remark.md), [1563](bug-1563-title-condition-dropped.md), [1564](bug-1564-latin2-name-as-utf8.md), [1565](bug-1565-row-number-hides-split.md), [1568](bug-1568-unknown-label-as-value.md) and [1569](bug-1569-text-column-as-numbers.md). The faulty exporter of the tests had written neither totals nor row numbers. `TestUnquotedFileIsRefusedOrPaidAsMeant` now writes both.
+
+CPU time of the readers as a library, in three alternate runs on a shared machine:
+
+| Input | Before | After |
+|---|---|---|
+| Two rows below three titles, mean of 2,000 | 140 to 154 µs | 146 to 167 µs |
+| 200,000 rows under `amount,No.` | 0.97 to 1.06 s | 1.32 to 1.83 s |
+| A mapping of 200,000 rows with a cost center | 1.68 to 1.83 s | 1.74 to 1.88 s |
+| An ISO-8859-1 pacs.008 with one transaction, mean of 2,000 | 116 to 134 µs | 114 to 146 µs |
+
+Numbered rows are slower because their number no longer ends the search. They took 1.88 to 2.27 s until `isAmountAffix` skipped its pattern for an empty text.

@@ -225,6 +225,9 @@ func (r *rowRule) hasSyntax(role columnRole, text string, isJoined bool) bool {
 }
 
 func isAmountAffix(text string) bool {
+	if text == "" { // Most amounts have none.
+		return true
+	}
 	match := amountAffixPattern.FindStringSubmatch(text)
 	return match != nil && iso4217.IsValid(match[1])
 }

@@ -46,6 +46,7 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 	rule := newRowRule(rows, extraColumns, Options{}, roleKey, roleAccount)
 	// A split value needs an exporter that omits last cells. Until a short row shows one, a number in a column of numbers is what it seems.
 	textIndices, numberedRows, hasShortRow := listTextColumns(rows.header, rule.lastRequiredIndex+1), map[string]LineError{}, false
+	columns := make(columnContents, len(rows.header))
 	rows.readAllRows(&validationErrors, func(line int, cells []string) {
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
 		validationErrors.addError(line, mapping.addExtraCells(rows, extraColumns, line))
@@ -62,9 +63,16 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 				restrictions = mapping.restrictionByIdentifier
 			}
 			restrictions[normalizeIdentifier(cells[0])] = LineError{line, err}
+			columns.addAmbiguousRow(rows, rule.lastRequiredIndex+1, normalizeIdentifier(cells[0]))
 		}
+		columns.markText(rows, rule.lastRequiredIndex+1)
 		rule.rowIndex, hasShortRow = rule.rowIndex+1, hasShortRow || len(rows.record) < len(rows.header)
 	})
+	for _, identifier := range columns.listRowsWithNumberAmongText() {
+		if row, exists := numberedRows[identifier]; exists {
+			mapping.restrictionByIdentifier[identifier] = row
+		}
+	}
 	if hasShortRow {
 		maps.Copy(mapping.restrictionByIdentifier, numberedRows)
 	}

@@ -47,6 +47,36 @@ func listTextColumns(header []string, firstIndex int) (indices []int) {
 	return indices
 }
 
+// columnContents finds the columns that have text, whatever their names suggest.
+type columnContents []struct {
+	hasText bool
+	// identifiers are those of the ambiguous rows that have a number in the column.
+	identifiers []string
+}
+
+func (c columnContents) markText(rows *table, firstIndex int) {
+	for index := firstIndex; index < min(len(c), len(rows.record)); index++ {
+		c[index].hasText = c[index].hasText || rows.record[index] != "" && !hasNumberSyntax(rows.record[index])
+	}
+}
+
+func (c columnContents) addAmbiguousRow(rows *table, firstIndex int, identifier string) {
+	for index := firstIndex; index < min(len(c), len(rows.record)); index++ {
+		if hasNumberSyntax(rows.record[index]) {
+			c[index].identifiers = append(c[index].identifiers, identifier)
+		}
+	}
+}
+
+func (c columnContents) listRowsWithNumberAmongText() (identifiers []string) {
+	for _, column := range c {
+		if column.hasText {
+			identifiers = append(identifiers, column.identifiers...)
+		}
+	}
+	return identifiers
+}
+
 // canBeMovedValue reports whether a cell of the current row may be an account, a part of one, or an identifier.
 func canBeMovedValue(rows *table, index int) bool {
 	return hasNumberSyntax(rows.getCell(index)) || rows.isKey(rows.getCell(index))

@@ -88,6 +88,20 @@ func TestSpreadsheetMappingIsReadAsWritten(t *testing.T) {
 	}
 }
 
+func TestColumnWithTextIsNoColumnOfNumbers(t *testing.T) {
+	for rows, isRefused := range map[string]bool{
+		"member\nAAAADEFF,0,Alder\nBBBBFRPP,1,200\n": true, "SWIFT code\nBBBBFRPP,1,200\nAAAADEFF,0,AAAADEFF\n": true,
+		"branch,No.\nAAAADEFF,0,Alder,7\nBBBBFRPP,1,200,\n": true, "member\nAAAADEFF,0,\nBBBBFRPP,1,200\n": false,
+		"cost center,SWIFT code\nAAAADEFF,0,410,AAAADEFF\nBBBBFRPP,1,200,BBBBFRPP\n": false,
+	} {
+		mapping, err := ReadMapping(strings.NewReader("identifier,account," + rows))
+		requireNoError(t, err)
+		if err := findRefusal(csvHeader+"U1,AAAADEFF,BBBBFRPP,1.00\n", Options{Currency: euro, Mapping: mapping}); (err != nil) != isRefused {
+			t.Errorf("%q: error=%v, expected isRefused=%t", rows, err, isRefused)
+		}
+	}
+}
+
 func TestAmbiguousMappingRowRestrictsOnlyItsPayments(t *testing.T) {
 	for _, rows := range []string{
 		"name\nAAAADEFF,1,Alder\nBBBBFRPP,2,200\n", "cost center\nAAAADEFF,1\nBBBBFRPP,2,200\n", "No.\nAAAADEFF,1\nBBBBFRPP,2,200\n",
