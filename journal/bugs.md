@@ -415,7 +415,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1106](bug-1106-archive-unused-while-syncing.md) | the archive was not used while the nodes were not ready |
 | [1107](bug-1107-ready-on-own-site.md) | a member's restarted nodes became ready on each other's status |
 | [1108](bug-1108-earliest-slot-unreadable.md) | a node's earliest slot could not always be read (partly open) |
-| [1120](bug-1120-mapping-edit-denies-settled-payment.md) | a settled instant payment was denied after an edit of the mapping |
+| [1120](bug-1120-mapping-edit-denies-settled-payment.md) | a settled instant payment was denied after an edit of the mapping (partly open) |
 | [1121](bug-1121-unsigned-payment-passes-policy.md) | unsigned payments passed the policy and `DELETE` |
 | [1122](bug-1122-balance-lacks-settled-payment.md) | a balance lacked a settled payment |
 | [1123](bug-1123-statements-book-claims.md) | statements booked the claims of instant payments |
@@ -449,8 +449,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1190](bug-1190-stale-node-stops-export.md) | one stale node stopped an overtaken export for good |
 | [1200](bug-1200-preview-blocks-backups.md) | after a preview, no backup replaced a dead proposer |
 | [1201](bug-1201-own-pause-taken-for-hung-device.md) | the outbox took its own pause for a hung key device |
-| [1220](bug-1220-superseded-transfer-keeps-volume.md) | one superseded transfer kept a volume on coot's disk |
-| [1221](bug-1221-checkpoint-snapshot-not-restored.md) | coot lacked its finalized checkpoint after a damaged snapshot |
+| [1220](bug-1220-superseded-transfer-keeps-volume.md) | one superseded transfer kept a volume on coot's disk (partly open) |
+| [1221](bug-1221-checkpoint-snapshot-not-restored.md) | coot lacked its finalized checkpoint after a damaged snapshot (partly open) |
 | [1240](bug-1240-pilot-service-paid.md) | a SWIFT pilot message was paid |
 | [1241](bug-1241-paid-file-denied-as-instant-payment.md) | a message that was paid as a file was denied as an instant payment |
 | [1242](bug-1242-return-to-another-bank.md) | a return was paid to another bank than it named |
@@ -520,10 +520,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1445](bug-1445-export-omits-end-of-other-archive.md) | the export omitted the last blocks of another archive |
 | [1446](bug-1446-dashboard-misses-conflict.md) | the dashboard and `doctor` missed two finalized chains (partly open) |
 | [1460](bug-1460-conversion-takes-down-nodes-for-pruned.md) | a conversion took nodes that were down for pruned ones |
+| [1461](bug-1461-gateway-without-policy-is-healthy.md) | a gateway that the policy mark had stopped was healthy |
 | [1465](bug-1465-lagging-node-blocks-accepted-gap.md) | a lagging node kept an outbox from accepting its gap |
 | [1470](bug-1470-false-earliest-slot.md) | one node can silence the alert that the export is near pruning (open) |
 | [1471](bug-1471-empty-slots-between-sources.md) | a reader stops at empty slots that no source lists (open) |
+| [1472](bug-1472-audit-needs-one-unforged-location.md) | an audit fails if each archive has another forged file (open) |
 | [1475](bug-1475-long-namespace.md) | a long XML namespace cost a gateway 12 s of CPU time |
+| [1480](bug-1480-teal-outdated-anchor.md) | trickled chunks of an outdated anchor held teal |
+| [1481](bug-1481-teal-gossip-read-timeout.md) | teal waited for ever within a gossip RPC |
 | [1490](bug-1490-failed-head-of-one-peer.md) | one peer could make heron treat a correct head as failed |
 | [1500](bug-1500-split-title-total.md) | a split total above the header confirmed the misreading |
 | [1501](bug-1501-resaved-id-after-trimming.md) | a re-saved file was still paid twice |
@@ -547,10 +551,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1531](bug-1531-pruning-fails-waiting-payments.md) | pruning during a read of incoming transfers failed waiting payments |
 | [1532](bug-1532-incoming-older-than-outbox.md) | after a restart, the incoming page was older than the outbox |
 | [1533](bug-1533-lagging-history-node-is-refused.md) | the only node with the history was refused for being a segment behind |
+| [1540](bug-1540-heron-outdated-anchor.md) | a slow boot node with an old checkpoint held a new heron (partly open) |
+| [1541](bug-1541-heron-anchor-copies.md) | on a slow downlink, heron downloaded many copies of the anchor block (partly open) |
+| [1542](bug-1542-heron-later-peers.md) | heron did not ask peers that connected during a slow state download |
 | [1550](bug-1550-urgent-payment-stops-restarted-outbox.md) | one queued instant payment or void stopped a restarted gateway for good |
 | [1551](bug-1551-failed-submission-passes-policy.md) | a payment whose submission had failed passed the policy |
-| [1552](bug-1552-other-accounts-reported-as-settled.md) | a message for other accounts was called settled or `unverified` |
+| [1552](bug-1552-other-accounts-reported-as-settled.md) | a message for other accounts was called settled or `unverified` (partly open) |
 | [1553](bug-1553-slow-links-count-as-wrong-clock.md) | slow links between members counted as a wrong clock |
 | [1554](bug-1554-old-command-clears-policy-mark.md) | a command of 0.4.0 cleared an outbox's policy mark |
 | [1555](bug-1555-claim-not-compared-for-instant-payment.md) | one gateway said conflict and the other `unverified` |
+| [1560](bug-1560-split-total-with-remark.md) | a split total before a remark confirmed the misreading |
 | [1561](bug-1561-stale-node-cancels-search.md) | beside a cut-off node, `governance submit` never found its final operation |
+| [1562](bug-1562-gap-waited-for-a-slow-archive.md) | a new gap waited for a slow archive until the node pruned it |
+| [1563](bug-1563-title-condition-dropped.md) | a title's status or currency was dropped (partly open) |
+| [1564](bug-1564-latin2-name-as-utf8.md) | a name in ISO-8859-2 was taken for UTF-8 (partly open) |
+| [1565](bug-1565-row-number-hides-split.md) | a part of an amount passed for the row's number |
+| [1566](bug-1566-unavailable-file-hid-other-transfers.md) | one file with HTTP 403 or 500 hid the transfers of other files |
+| [1567](bug-1567-forged-archive-failed-an-audit.md) | a forged first archive failed the audit of a correct node |
+| [1568](bug-1568-unknown-label-as-value.md) | an unknown label was taken for a value |
+| [1569](bug-1569-text-column-as-numbers.md) | a column of names counted as a column of numbers |

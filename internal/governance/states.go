@@ -60,7 +60,9 @@ func pollAccount(ctx context.Context, pool *sdk.Pool, index uint64) (*types.Acco
 	accounts, _, err := pollNodes(ctx, pool, types.Position{}, func(ctx context.Context, client *sdk.Client, _ types.BlockHeader) (types.Account, error) {
 		account, err := client.GetHeadAccount(ctx, index)
 		return types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member}, err
-	}, func(account types.Account) sdk.Owner { return sdk.Owner{Member: account.Member, PublicKey: account.PublicKey} })
+	}, func(account types.Account) sdk.Owner {
+		return sdk.Owner{Member: account.Member, PublicKey: account.PublicKey}
+	})
 	if err != nil {
 		return nil, err
 	}
