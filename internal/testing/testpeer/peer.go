@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
@@ -203,8 +204,11 @@ func (p *Peer) Connect(node networkdir.NodeAddress) error {
 	if err != nil {
 		return err
 	}
-	// A forced dial bypasses libp2p's backoff.
-	return p.host.Connect(network.WithForceDirectDial(p.ctx, "test"), peer.AddrInfo{ID: id, Addrs: []multiaddr.Multiaddr{address}})
+	// A forced dial would bypass libp2p's backoff too, but panics if the host closes meanwhile.
+	if dialer, isSwarm := p.host.Network().(*swarm.Swarm); isSwarm {
+		dialer.Backoff().Clear(id)
+	}
+	return p.host.Connect(p.ctx, peer.AddrInfo{ID: id, Addrs: []multiaddr.Multiaddr{address}})
 }
 
 // IsConnected reports whether a connection is open.
