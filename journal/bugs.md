@@ -550,7 +550,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1530](bug-1530-acknowledged-transfer-not-found.md) | an acknowledged transfer was not found in a healthy network |
 | [1531](bug-1531-pruning-fails-waiting-payments.md) | pruning during a read of incoming transfers failed waiting payments |
 | [1532](bug-1532-incoming-older-than-outbox.md) | after a restart, the incoming page was older than the outbox |
-| [1533](bug-1533-lagging-history-node-is-refused.md) | the only node with the history was refused for being a segment behind |
+| [1533](bug-1533-lagging-history-node-is-refused.md) | the only node with the history was refused for being a segment behind (partly open) |
 | [1540](bug-1540-heron-outdated-anchor.md) | a slow boot node with an old checkpoint held a new heron (partly open) |
 | [1541](bug-1541-heron-anchor-copies.md) | on a slow downlink, heron downloaded many copies of the anchor block (partly open) |
 | [1542](bug-1542-heron-later-peers.md) | heron did not ask peers that connected during a slow state download |
@@ -570,3 +570,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1567](bug-1567-forged-archive-failed-an-audit.md) | a forged first archive failed the audit of a correct node |
 | [1568](bug-1568-unknown-label-as-value.md) | an unknown label was taken for a value |
 | [1569](bug-1569-text-column-as-numbers.md) | a column of names counted as a column of numbers |
+| [1570](bug-1570-voided-payment-leaves-queued-debits.md) | a payment that the policy fails to void is missing from queued debits and the funds check (open) |
+| [1571](bug-1571-dropped-request-passes-policy.md) | a payment passes the policy in an outage that drops packets (open) |
+| [1572](bug-1572-status-names-orphaned-block.md) | transfer status names a block that its own proof has passed (open) |
+| [1573](bug-1573-statement-refuses-slow-history-node.md) | a statement still refuses the only node with the history, if its links are slow (open) |
+| [1580](bug-1580-lost-file-waits-for-a-slow-archive.md) | a lost file is not noticed while a slow archive fills a gap (open) |
+| [1581](bug-1581-bad-manifest-fails-an-audit.md) | one bad or unreachable manifest fails an audit beside an intact archive (open) |
+| [1582](bug-1582-failing-server-holds-a-search.md) | a server that fails for every block file holds a search for all of them (open) |
+| [1583](bug-1583-resaved-sender-paid-twice.md) | a re-saved file with a non-ascii sender is paid twice (open) |
+| [1584](bug-1584-currency-symbol-in-its-own-cell.md) | a total's currency symbol or name in its own cell is ignored (open) |
+| [1585](bug-1585-total-confirms-two-split-accounts.md) | a total confirms a row with two split accounts (open) |
+| [1586](bug-1586-currency-name-below-labels.md) | a currency's name below a row of labels refuses a correct file (open) |
+| [1590](bug-1590-heron-state-on-slow-link.md) | on a slow downlink, a new heron downloads the state two or three times (open) |
+| [1591](bug-1591-late-majority-never-ready.md) | a launch with a third of the stake or less on time leaves the other nodes syncing (open) |
+| [1592](bug-1592-connection-burst-ends-heron.md) | a burst of idle connections ends a heron that has few descriptors (open) |
