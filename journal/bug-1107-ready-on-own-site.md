@@ -18,4 +18,6 @@
 
 **Cost.** Without such a proof, a node needs a slot and members with over a third of the stake. That is so on protocol version 1, in the first slots of a stall, and after an outage of one or two slots. Those times were not measured. A node that starts in slot 3 or 4 of a new chain with few others now needs them too.
 
+**Still open.** The fix widens assumption A4: a node with a recent certificate but no recent finality proof now depends on its vouchers. The earlier wording did not hold in that case, so restoring it would be false. An independent review (model-labelled) found this.
+
 Each client's fix, tests and figures: [heron](bug-1107-heron-ready-on-own-site.md), [coot](bug-1107-coot-certified-head.md), [teal](bug-1107-teal-certified-head.md).
