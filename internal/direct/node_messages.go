@@ -143,6 +143,12 @@ func newNodeMessage(kind Kind) Message {
 		return new(SumRefusal)
 	case KindGroupClocks:
 		return new(GroupClocks)
+	case KindPoll:
+		return new(Poll)
+	case KindAnswers:
+		return new(Answers)
+	case KindTally:
+		return new(Tally)
 	default:
 		return nil
 	}

@@ -22,6 +22,7 @@ var containers = []any{
 	MemberSum{}, LinkState{}, Attendance{}, NodeClock{}, RecordAtRequest{},
 	Ledger{}, SetSegmentInterval{}, SuspendMember{}, BlockAccounts{}, Segments{}, Backing{}, SignerStatus{}, Time{},
 	Ping{}, SegmentRequest{}, SegmentStatus{}, SignerClock{}, ClockSurvey{}, Reachability{}, GroupClock{}, GroupClocks{},
+	BlockID{}, Attempt{}, Poll{}, Answer{}, Answers{}, WeightedAnswer{}, Tally{},
 }
 
 // GetContainerNames returns the name of every container of the specification.

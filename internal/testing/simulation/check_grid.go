@@ -34,6 +34,10 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		return ssz.Unmarshal(frame.Payload, new(types.Attendance))
 	case uint8(direct.KindGroupClocks):
 		return ssz.Unmarshal(frame.Payload, new(direct.GroupClocks))
+	case uint8(direct.KindPoll):
+		return ssz.Unmarshal(frame.Payload, new(direct.Poll))
+	case uint8(direct.KindAnswers):
+		return ssz.Unmarshal(frame.Payload, new(direct.Answers))
 	case kindVote:
 		return checkPayload(frame.Payload, h.checkPointVote)
 	case kindSum, kindUnverifiedSum: // No simulated origin forges an own vote, so an unverified sum is valid too.
@@ -56,7 +60,8 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		}
 		return nil
 	default:
-		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, direct.KindGroupClocks)
+		return fmt.Errorf("expected a kind in %d..%d, %d..%d or %d..%d",
+			kindLinkState, kindAttendance, kindPushedBlock, direct.KindGroupClocks, direct.KindPoll, direct.KindAnswers)
 	}
 }
 
