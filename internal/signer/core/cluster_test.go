@@ -64,7 +64,7 @@ func newCluster(t *testing.T) *cluster {
 		getBlockDelayMs: getNoDelayMs, getCertificateDelayMs: getNoDelayMs}
 	for index := range uint64(clusterSignerCount) {
 		h := prepareStreaming(newVotingHarness(t, 3, 3), testRoundMs, streamingSlot+index)
-		h.advanceTo(streamingSlot, -2*voteMarginMs)
+		h.advanceTo(streamingSlot, -2*signatureMarginMs)
 		h.sendStatuses()
 		s := &clusterSigner{streamingHarness: h, certified: h.head, answerSegment: newSegmentResponse}
 		for nodeIndex, node := range h.nodes {

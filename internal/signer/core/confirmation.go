@@ -100,8 +100,8 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header
-	if !p.isInitial() && !c.canReachVoters(header.Position) {
-		return // The next slot's builder would wait for its certificate.
+	if !p.isInitial() && c.now.MonotonicMs >= c.getSignatureDeadlineMs(header.Position) {
+		return // The next slot's builder would probably leave it out.
 	}
 	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
 	if !isAllowed {

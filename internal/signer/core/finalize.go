@@ -48,7 +48,7 @@ func (c *Core) findReachedPosition(usable []*connection, getPosition func(*conne
 func (c *Core) lockEarly(usable []*connection) {
 	voted := c.protection.LastVote
 	// While blocks are spaced out, the next builder gets even a late certificate (SIGNER-BLOCK-4).
-	isLate := c.now.MonotonicMs >= c.getLockDeadlineMs(voted.Position)
+	isLate := !c.isLockTimely(voted.Position)
 	if isLate && c.getProposalInterval() == 1 {
 		return
 	}

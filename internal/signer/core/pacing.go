@@ -81,7 +81,7 @@ func (c *Core) updatePacing(usable []*connection) {
 			p.blockRoundsMs, p.sampledVote = c.appendRoundSample(p.blockRoundsMs, c.lastVoteTimeMs, blockRoundSampleCount), highest
 		}
 		// After the lock deadline, the finalize round waits for the next block, so its time is no sample.
-		if isNew && highest.Position.IsAfter(p.finalized) && c.now.MonotonicMs < c.getLockDeadlineMs(highest.Position) {
+		if isNew && highest.Position.IsAfter(p.finalized) && c.isLockTimely(highest.Position) {
 			p.unfinalized = appendSample(p.unfinalized, p.highest, maxUnfinalizedCount)
 		}
 	}
@@ -126,13 +126,6 @@ func (c *Core) getBlockRoundMs() int64 {
 		return c.schedule.scaleDuration(initialBlockRoundMs)
 	}
 	return samples[min(len(samples)-1, blockRoundSampleCount-2)]
-}
-
-func (c *Core) getLatestBlockRoundMs() int64 {
-	if samples := c.pacing.blockRoundsMs; len(samples) > 0 {
-		return samples[len(samples)-1]
-	}
-	return c.schedule.scaleDuration(initialBlockRoundMs)
 }
 
 // getFinalizeRoundMs returns T of SEGMENT-PACE-1, or false before its first sample.

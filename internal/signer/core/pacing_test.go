@@ -23,11 +23,11 @@ func TestRoundOfHalfASlotIsFollowedByASegment(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.advanceTo(streamingSlot, testSlotMs/2-testRoundMs)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
-	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs / 4})
+	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs/2 - requestMarginMs})
 }
 
 func TestLockOnAnInitialSegmentEndsBeforeItsSlot(t *testing.T) {
-	for offsetMs, expected := range map[int64]bool{-lockGraceMs - 1: true, -lockGraceMs: false} {
+	for offsetMs, expected := range map[int64]bool{-initialLockMarginMs - 1: true, -initialLockMarginMs: false} {
 		h := newStreamingHarness(t, testRoundMs)
 		segment, sampleCount := h.extendHeadAt(0, 1), len(h.core.pacing.finalizeRoundsMs)
 		h.advanceTo(streamingSlot+1, offsetMs-testRoundMs)

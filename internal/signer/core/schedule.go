@@ -10,10 +10,12 @@ import (
 const (
 	initialBlockRoundMs   = 150
 	segmentConfirmationMs = 100
-	// A segment that is not initial gets votes until voteMarginMs before its slot's end, and locks until lockGraceMs after it.
-	// The next builder waits twice that grace, so that it has every certificate on which a signer may have locked.
-	voteMarginMs = 100
-	lockGraceMs  = 250
+	// requestMarginMs is the end of a slot in which no segment is requested.
+	requestMarginMs = 250
+	// signatureMarginMs is the end of a slot in which no segment is signed, and in which a vote allows no early lock.
+	signatureMarginMs = 100
+	// initialLockMarginMs is the end of a slot in which the signer does not lock early on the initial segment.
+	initialLockMarginMs = 250
 	// minBuildMs is what every request leaves the builder.
 	minBuildMs = 25
 	// importingLifetimeMs is twice the period at which a node repeats importing_position.

@@ -91,16 +91,9 @@ func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int6
 	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
 }
 
-// getRequestDeadlineMs returns the last time at which a segment at position can be built and still get its votes
-// and locks. The votes precede the certificate by a round; the rest grows with the transfers, as the build does.
+// getRequestDeadlineMs returns the last time at which a segment at position is requested (SEGMENT-PROPOSE-1).
 func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
-	roundMs := c.getLatestBlockRoundMs()
-	if c.pacing.highest.Root == c.publication.root {
-		// A proposer's nodes push a segment before they import it, so the time from its own vote leaves out the spread.
-		roundMs = c.pacing.highest.timeMs - c.publication.arrivalMs
-	}
-	finalizeRoundMs, _ := c.getFinalizeRoundMs()
-	return c.getSlotEndMs(position) - max(roundMs, c.schedule.scaleDuration(voteMarginMs+minBuildMs)+3*max(roundMs-finalizeRoundMs, 0)/2)
+	return c.getSlotEndMs(position) - c.schedule.scaleDuration(requestMarginMs)
 }
 
 // isSegmentDue reports whether the pacing delay and the interval allow the request of plan. The slowest transfers
@@ -118,11 +111,15 @@ func (c *Core) isSegmentDue(plan segmentPlan) bool {
 	arrivalMs, slotEndMs := c.publication.arrivalMs, c.getSlotEndMs(plan.position)
 	cycleMs := max(c.pacing.highest.timeMs-arrivalMs+c.getPacingDelayMs(), 1)
 	gapCount := (slotEndMs - arrivalMs - cycleMs/4 + cycleMs - 1) / cycleMs
-	if gapCount < 2 || c.publication.intervalIndex+1 >= int64(c.schedule.segmentLimit) {
+	if c.publication.intervalIndex+1 >= int64(c.schedule.segmentLimit) {
 		return false
 	}
-	dueMs := max(nextIntervalMs, arrivalMs+(slotEndMs-arrivalMs)/gapCount)
-	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scaleDuration(minBuildMs)))
+	latestMs := c.getRequestDeadlineMs(plan.position) - c.schedule.scaleDuration(minBuildMs)
+	if gapCount < 2 {
+		// A further segment shortens the last gap, but must not cut the pacing delay where CPU time is short.
+		return c.hasReached(max(min(nextIntervalMs, latestMs), arrivalMs+cycleMs))
+	}
+	return c.hasReached(min(max(nextIntervalMs, arrivalMs+(slotEndMs-arrivalMs)/gapCount), latestMs))
 }
 
 // getUsedIntervalIndex returns the interval in which p's block has just arrived. The peers' clock can step back by
@@ -138,9 +135,8 @@ func (c *Core) getUsedIntervalIndex(p *proposal) int64 {
 // requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.
 func (c *Core) requestSegment(p *proposal) {
 	p.unanswered = filterConnections(p.unanswered, c.isUsable)
-	// Without a further segment the next initial one is as large as the last, so long rounds would stay long.
-	timeoutMs := max(c.getRequestDeadlineMs(p.plan.position), c.getSlotEndMs(p.plan.position)-c.slotMs/4) - c.now.MonotonicMs
-	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.canReachVoters(p.plan.position) || !c.isSegmentDue(p.plan) {
+	timeoutMs := c.getRequestDeadlineMs(p.plan.position) - c.now.MonotonicMs
+	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
 		return
 	}
 	eligible := filterConnections(listCertifiers(c.listUsableConnections(), p.plan.parent), func(conn *connection) bool {
@@ -166,15 +162,9 @@ func (c *Core) requestSegment(p *proposal) {
 	c.sendMessage(request, builder)
 }
 
-// isVoteTimely implements SEGMENT-VOTE-1, and step 2 of SEGMENT-VIEW-1, which keeps an early backup from displacing a working proposer.
+// isVoteTimely implements step 2 of SEGMENT-VIEW-1, which keeps an early backup from displacing a working proposer.
 func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	position := header.Position
-	if position.IsInitial() {
-		return true
-	}
-	if c.now.MonotonicMs >= c.getVoteDeadlineMs(position) {
-		return false
-	}
 	if !isViewChange(position) {
 		return true
 	}
@@ -182,28 +172,22 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs)
 }
 
-func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
-	return c.getSlotEndMs(position) - c.schedule.scaleDuration(voteMarginMs)
+// getSignatureDeadlineMs returns the time from which a segment at position may not reach the next builder before its slot.
+func (c *Core) getSignatureDeadlineMs(position types.Position) int64 {
+	return c.getSlotEndMs(position) - c.schedule.scaleDuration(signatureMarginMs)
 }
 
-// canReachVoters reports whether a segment that is signed now can arrive before its vote deadline, which takes about
-// half of a proposer's block round. Only the part that the links explain counts: in an overload, a slot without its
-// last segment makes the next initial one larger still (SEGMENT-PROPOSE-1).
-func (c *Core) canReachVoters(position types.Position) bool {
-	spreadMs := c.getBlockRoundMs() / 2
-	return c.now.MonotonicMs+spreadMs-c.getBusyMs(spreadMs) < c.getVoteDeadlineMs(position)
-}
-
-// getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the
-// block at position, so that a lock on it would refuse the next block (SIGNER-LOCK-1, SEGMENT-VOTE-1).
-func (c *Core) getLockDeadlineMs(position types.Position) int64 {
-	slotEndMs, graceMs := c.getSlotEndMs(position), c.schedule.scaleDuration(lockGraceMs)
+// isLockTimely reports whether the next builder will have the certificate of the block at position, which has
+// just arrived. A lock on one that it lacks would refuse its block (SIGNER-LOCK-1, SEGMENT-VOTE-1).
+func (c *Core) isLockTimely(position types.Position) bool {
+	nowMs, slotEndMs := c.now.MonotonicMs, c.getSlotEndMs(position)
 	switch {
 	case !position.IsInitial():
-		return slotEndMs + graceMs
+		return nowMs < slotEndMs && c.lastVoteTimeMs < c.getSignatureDeadlineMs(position)
 	case c.schedule.segmentLimit > 1:
-		return slotEndMs - graceMs // The next builder does not wait for this certificate (SEGMENT-PARENT-1).
+		// The next builder does not wait for this certificate (SEGMENT-PARENT-1).
+		return nowMs < slotEndMs-c.schedule.scaleDuration(initialLockMarginMs)
 	default:
-		return slotEndMs - c.slotMs/3
+		return nowMs < slotEndMs-c.slotMs/3
 	}
 }

@@ -128,7 +128,7 @@ func TestProposerRequestsOneSegmentInEachInterval(t *testing.T) {
 		requireCounts[*direct.SegmentRequest](h.harness, int(index), 0, 0)
 		h.advanceTime(1)
 		segment := h.extendHeadAt(0, uint64(index)+2)
-		timeoutMs := testSlotMs - offsetMs - voteMarginMs - minBuildMs
+		timeoutMs := testSlotMs - offsetMs - requestMarginMs
 		h.requireLastRequest(0, direct.SegmentRequest{Position: segment.Header.Position, ParentRoot: h.head.Root, TimeoutMs: uint64(timeoutMs)})
 		h.answerRequest(0, segment)
 		h.requireSigned(segment, true)
@@ -156,8 +156,8 @@ func TestClockJitterPutsNoSecondSegmentIntoAnInterval(t *testing.T) {
 }
 
 func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
-	// The cycles are 1,006, 1,526, 3,126 and 4,926 ms.
-	for finalizeRoundMs, segmentCount := range map[int64]int64{540: 6, 800: 4, 1600: 2, 2500: 1} {
+	// The cycles are 1,006, 1,526, 3,126 and 5,926 ms.
+	for finalizeRoundMs, segmentCount := range map[int64]int64{540: 6, 800: 4, 1600: 2, 3000: 1} {
 		h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
 		for index := int64(1); index < segmentCount; index++ {
@@ -174,21 +174,19 @@ func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
 	}
 }
 
-func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
-	const importMs, blockRoundMs, marginMs = 150, 70, 380
-	h := newStreamingHarness(t, testRoundMs, streamingSlot)
-	h.finalizeBlock(h.extendHeadAt(0, 1))
-	h.advanceTo(streamingSlot, testSlotMs-2*testIntervalMs)
-	h.head = h.extendHeadAt(0, 2)
-	h.answerRequest(0, h.head)
-	h.advanceTime(importMs)
-	h.importBlock(h.head, 0, 1, 2)
-	h.advanceTime(blockRoundMs)
-	h.sendToAll(h.head.NewCertified())
-	h.advanceTo(streamingSlot, testSlotMs-marginMs-minBuildMs-1)
-	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
-	h.advanceTime(1)
-	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 3).Header.Position, ParentRoot: h.head.Root, TimeoutMs: minBuildMs})
+func TestSegmentsAreRequestedUntilTheDeadlineWhateverTheRound(t *testing.T) {
+	const roundMs = 700
+	for certifiedMs, expected := range map[int64]int{testSlotMs - requestMarginMs - 1: 2, testSlotMs - requestMarginMs: 1} {
+		h := newStreamingHarness(t, testRoundMs, streamingSlot)
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		h.advanceTo(streamingSlot, certifiedMs-roundMs)
+		h.head = h.extendHeadAt(0, 2)
+		h.answerRequest(0, h.head)
+		h.importBlock(h.head, 0, 1, 2)
+		h.advanceTime(roundMs)
+		h.sendToAll(h.head.NewCertified())
+		requireCounts[*direct.SegmentRequest](h.harness, expected, 0, 0)
+	}
 }
 
 func TestNodeWithoutSegmentsLimitsTheSignerToInitialBlocks(t *testing.T) {
@@ -257,41 +255,33 @@ func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 	h.requireSigned(h.extendHeadAt(0, 2), true)
 }
 
-func TestSegmentThatCannotReachTheVotersIsNotSigned(t *testing.T) {
-	for roundTripMs, spreadMs := range map[uint64]int64{testRoundTripMs: testRoundMs / 2, 4: 10, 0: 0} {
-		deadlineMs := testSlotMs - voteMarginMs - spreadMs
-		for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
-			h := newStreamingHarness(t, testRoundMs, streamingSlot)
-			h.status.RoundTripMs = roundTripMs
-			h.sendToAll(&h.status)
-			h.finalizeBlock(h.extendHeadAt(0, 1))
-			h.advanceTo(streamingSlot, offsetMs)
-			h.answerRequest(0, h.extendHeadAt(0, 2))
-			h.requireSigned(h.extendHeadAt(0, 2), expected)
-		}
-	}
-}
-
-func TestLateSegmentGetsNoVote(t *testing.T) {
-	for offsetMs, expected := range map[int64]bool{testSlotMs - voteMarginMs - 1: true, testSlotMs - voteMarginMs: false} {
-		h := newStreamingHarness(t, testRoundMs)
+func TestSegmentIsNotSignedAtTheSlotsEnd(t *testing.T) {
+	for offsetMs, expected := range map[int64]bool{testSlotMs - signatureMarginMs - 1: true, testSlotMs - signatureMarginMs: false} {
+		h := newStreamingHarness(t, testRoundMs, streamingSlot)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
 		h.advanceTo(streamingSlot, offsetMs)
-		h.importBlock(h.extendHeadAt(0, 2), 0, 1, 2)
-		h.requireVoted(h.extendHeadAt(0, 2), expected)
+		h.answerRequest(0, h.extendHeadAt(0, 2))
+		h.requireSigned(h.extendHeadAt(0, 2), expected)
 	}
 }
 
-func TestLockOnASegmentEndsAfterTheGracePeriod(t *testing.T) {
-	for offsetMs, expected := range map[int64]bool{lockGraceMs - 1: true, lockGraceMs: false} {
+func TestLateSegmentGetsAVoteButNoEarlyLock(t *testing.T) {
+	for _, test := range []struct {
+		voteMs, certifiedMs int64
+		isLocked            bool
+	}{
+		{-signatureMarginMs - 1, -1, true}, {-signatureMarginMs, -1, false}, {-signatureMarginMs - 1, 0, false}, {testIntervalMs, testIntervalMs, false},
+	} {
 		h := newStreamingHarness(t, testRoundMs)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
 		segment := h.extendHeadAt(0, 2)
+		h.advanceTo(streamingSlot+1, test.voteMs)
 		h.importBlock(segment, 0, 1, 2)
-		h.advanceTo(streamingSlot+1, offsetMs)
+		h.requireVoted(segment, true)
+		h.advanceTo(streamingSlot+1, test.certifiedMs)
 		h.sendToAll(segment.NewCertified())
-		if isLocked := h.core.protection.LockPosition == segment.Header.Position; isLocked != expected {
-			t.Errorf("offset_ms=%d is_locked=%t, expected %t", offsetMs, isLocked, expected)
+		if isLocked := h.core.protection.LockPosition == segment.Header.Position; isLocked != test.isLocked {
+			t.Errorf("vote_ms=%d certified_ms=%d is_locked=%t, expected %t", test.voteMs, test.certifiedMs, isLocked, test.isLocked)
 		}
 	}
 }
@@ -325,7 +315,7 @@ func TestBackupContinuesASilentProposersBlock(t *testing.T) {
 	viewChange, waitMs := h.extendHeadAt(2, 1), computeViewTimeoutMs(1)
 	h.requireLastRequest(0, direct.SegmentRequest{
 		Position: viewChange.Header.Position, ParentRoot: h.head.Root,
-		WaitMs: uint64(waitMs), TimeoutMs: testSlotMs - voteMarginMs - minBuildMs,
+		WaitMs: uint64(waitMs), TimeoutMs: testSlotMs - requestMarginMs,
 	})
 	h.advanceTime(waitMs)
 	h.answerRequest(0, viewChange)

@@ -91,7 +91,7 @@ func TestSecondBuilderIsAskedBeforeABackupsTurn(t *testing.T) {
 
 func TestSegmentPastTheVoteDeadlineIsNotSigned(t *testing.T) {
 	h := newMemberHarness(t, streamingSlot+1)
-	h.advanceTo(streamingSlot, testSlotMs-voteMarginMs)
+	h.advanceTo(streamingSlot, testSlotMs-signatureMarginMs)
 	h.answerRequest(0, h.extendHeadAt(1, 1))
 	h.requireSigned(h.extendHeadAt(1, 1), false)
 }

@@ -227,7 +227,7 @@ func TestBackupThatMissedTheLastVoteContinues(t *testing.T) {
 	last := c.buildLastSegmentBeforeSilentProposer()
 	c.getBlockDelayMs = func(signer int, block *signertest.Block) int64 {
 		if block == last && signer == 1 {
-			return voteMarginMs
+			return signatureMarginMs
 		}
 		return 0
 	}
