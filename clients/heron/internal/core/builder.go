@@ -26,9 +26,6 @@ const (
 // unreservedTransfers of each sender in a segment may use the share that bulk transfers leave to others (SEGMENT-SHARE-1).
 const unreservedTransfers = 256
 
-// maxViewChangeTransfers lets a backup finish its build within its turn (SEGMENT-BUILD-1).
-const maxViewChangeTransfers = 1024
-
 // Builder prepares and builds the blocks of the attached signers.
 type Builder struct {
 	core *Core
@@ -285,7 +282,7 @@ func (b *Builder) buildWithTransfers(
 	room := parentState.GetSchedule().GetTransferRoom(c.Config, position)
 	limit := room - prefix.CountTransfers()
 	if position.IsViewChange() {
-		limit = min(limit, maxViewChangeTransfers)
+		limit = min(limit, wire.MaxPushedTransfers)
 	}
 	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(parent.Root, prefix, position.GetSlot(), room, limit))
 	prefix.FillProposal(proposal, transfers, hashes)

@@ -78,6 +78,8 @@ type Signals struct {
 	Previews wake.Signal
 	// Pushes follows a pushed segment, and a probe's answer that may make its repair due.
 	Pushes wake.Signal
+	// Polls follows an accepted poll, and Answers an answer that waits for PollRelay.SendDueAnswers.
+	Polls, Answers wake.Signal
 }
 
 // Options configures New.
@@ -120,6 +122,8 @@ type Core struct {
 
 	Links   *LinkSet
 	Pusher  *Pusher
+	Polls   *PollRelay
+	Echo    *HeadEcho
 	orphans orphanBuffer
 	// headChangedAt is the monotonic time of the latest new head.
 	headChangedAt atomic.Int64
@@ -143,7 +147,7 @@ func New(options Options) *Core {
 	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
 	c.Links = &LinkSet{core: c, members: map[uint64]*linkedMember{}, random: rand.New(rand.NewPCG(options.Seed, 2))}
-	c.Pusher = &Pusher{core: c}
+	c.Pusher, c.Polls, c.Echo = &Pusher{core: c}, &PollRelay{core: c}, &HeadEcho{core: c}
 	c.Pool.Hooks = pool.Hooks{
 		OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify, IsProposing: c.Signers.isProposing,
 	}
@@ -237,7 +241,7 @@ func (c *Core) RunSlotDuties() {
 func (c *Core) GetUsage() []bounded.Usage {
 	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(), []bounded.Usage{
 		c.Votes.getUsage(), c.orphans.getUsage(), c.Parts.GetUsage(c.Chain.GetBlockLimit()),
-		c.Signers.getUsage(), bounded.NewUsage("ed25519_keys", 1, 1, transition.KeyCacheBytes),
+		c.Signers.getUsage(), c.Polls.getUsage(), bounded.NewUsage("ed25519_keys", 1, 1, transition.KeyCacheBytes),
 	})
 }
 

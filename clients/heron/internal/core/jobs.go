@@ -32,8 +32,9 @@ type requestQuota struct{ builds, confirmations bounded.SlotCounter }
 func getBuildCounter(quota *requestQuota) *bounded.SlotCounter { return &quota.builds }
 
 // isCurrentSlot reports whether slot is within one of clock_slot.
-func (c *Core) isCurrentSlot(slot uint64) bool {
-	clockSlot := c.Chain.GetClockSlot()
+func (c *Core) isCurrentSlot(slot uint64) bool { return isWithinOneSlot(slot, c.Chain.GetClockSlot()) }
+
+func isWithinOneSlot(slot uint64, clockSlot int64) bool {
 	return slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
 }
 

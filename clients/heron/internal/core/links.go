@@ -117,20 +117,24 @@ func (s *LinkSet) findLink(origin grid.Origin) *link {
 	return nil
 }
 
-// HandleFrame takes a frame of grid.md or segments.md. The caller imports the block, if there is one, with
-// ImportAccepted. The error says why the frame was dropped; with rule.ErrReject, the link has been banned.
+// HandleFrame takes a frame of grid.md, segments.md or polls.md. The caller imports the block, if there is one,
+// with ImportAccepted. The error says why the frame was dropped; with rule.ErrReject, the link has been banned.
 func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *types.Block, err error) {
 	votes := s.core.Votes
 	if wire.IsGridKind(frame.Kind) {
 		votes.AccessPool(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
 		return nil, err
 	}
-	// A ping is timed, so it does not wait for the grid's lock, under which pairings run.
+	// A ping is timed and a failover waits for a poll, so they do not wait for the grid's lock, under which pairings run.
 	switch frame.Kind {
 	case wire.KindPing:
 		err = wire.DecodeOrReject(frame.Payload, func(ping *wire.Ping) error { return s.answerPing(origin, ping) })
 	case wire.KindPong:
 		err = wire.DecodeOrReject(frame.Payload, func(pong *wire.Ping) error { return s.recordPong(origin, pong) })
+	case wire.KindPoll:
+		err = s.core.Polls.handlePoll(origin, 0, frame.Payload)
+	case wire.KindAnswers:
+		err = s.core.Polls.handleAnswers(origin, 0, frame.Payload)
 	}
 	var countErr error
 	votes.AccessPool(func(pool *grid.Pool) { countErr = pool.CountFrame(origin.Key) })

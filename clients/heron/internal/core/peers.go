@@ -25,8 +25,6 @@ type StatusPacer struct {
 	sentHead      types.Root
 	soleReceiver  *types.EdKey
 	rotationCount int
-	// headImportedAt is when TakeDue, which follows Signals.Head, found that the head had changed.
-	headImportedAt time.Duration
 	// completedSlot is the latest slot whose status at two thirds is done.
 	completedSlot int64
 }
@@ -37,12 +35,6 @@ func (p *StatusPacer) TakeDue(c *Core, listPeers func() []types.EdKey) (peers []
 	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head, c.Sync.RefreshState()
 	isLate, isBacked := c.Config.GetSlotOffset(nowMs) >= timing.IdleStatus.Get(c.Config), c.Signers.IsBacked()
 	isNewHead := head.Root != p.sentHead
-	if isNewHead {
-		p.headImportedAt = now
-	}
-	awaitsCertificate := head.Header.Position.GetNumber() > 1 && c.Chain.Proposals.FindCertificate(head.Root) == nil
-	certificateWait := p.headImportedAt + c.Pusher.getCertificateTimeout() - now
-	isCertificateOverdue := awaitsCertificate && certificateWait <= 0
 	isForOnePeer := p.hasBroadcast && (head.Header.GetSlot() == p.broadcastHeadSlot && c.Chain.GetSegmentLimit() > 1 || c.Chain.IsStreaming())
 	switch {
 	case isNewHead && !isForOnePeer || state != p.sentState || isBacked && !p.wasBacked || isLate && slot != p.broadcastSlot:
@@ -53,7 +45,7 @@ func (p *StatusPacer) TakeDue(c *Core, listPeers func() []types.EdKey) (peers []
 		p.hasBroadcast, p.broadcastAt, p.broadcastSlot, p.broadcastHeadSlot = true, now, slot, head.Header.GetSlot()
 		p.sentState, p.wasBacked, p.soleReceiver = state, isBacked, nil
 		peers = listPeers()
-	case (isLate && slot != p.completedSlot || isCertificateOverdue) && (isNewHead || p.soleReceiver != nil):
+	case isLate && slot != p.completedSlot && (isNewHead || p.soleReceiver != nil):
 		peers = slices.DeleteFunc(listPeers(), func(key types.EdKey) bool { return !isNewHead && key == *p.soleReceiver })
 		p.soleReceiver = nil
 	case isNewHead:
@@ -62,9 +54,6 @@ func (p *StatusPacer) TakeDue(c *Core, listPeers func() []types.EdKey) (peers []
 	p.sentHead = head.Root
 	if isLate {
 		p.completedSlot = slot
-	}
-	if awaitsCertificate && p.soleReceiver != nil {
-		return peers, max(certificateWait, 0)
 	}
 	return peers, 0
 }

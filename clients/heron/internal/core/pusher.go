@@ -41,7 +41,7 @@ func (p *Pusher) timeInitialRound(view *chain.View, imported *chain.Import) {
 }
 
 // getCertificateTimeout returns max(I, 1.5 * t), after which a segment without a certificate may have
-// missed some nodes (SEGMENT-PUSH-1, SEGMENT-STATUS-2).
+// missed some nodes (SEGMENT-PUSH-1, POLL-ECHO-1).
 func (p *Pusher) getCertificateTimeout() time.Duration {
 	interval := p.core.Chain.GetSegmentInterval()
 	p.mutex.Lock()

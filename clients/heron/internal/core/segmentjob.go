@@ -5,7 +5,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
-	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -69,20 +68,8 @@ func (j *segmentJob) getWait() time.Duration {
 	if wait := j.getLinkWait(); wait > 0 {
 		return min(j.deadline-now, wait)
 	}
-	if now >= j.buildAt && j.isOvertaken() {
-		return min(j.deadline-now, c.Chain.GetStreamDuration(timing.ImportingRefresh)/importingPollsPerRefresh)
-	}
 	j.isBuildDue = now >= j.buildAt
 	return j.buildAt - now
-}
-
-// isOvertaken reports whether the job is a view change that the signer would discard for a segment that is on its way.
-func (j *segmentJob) isOvertaken() bool {
-	if !j.position.IsViewChange() {
-		return false
-	}
-	status, _ := j.signer.core.buildSegmentStatus(j.signer.core.Chain.GetView())
-	return status.ImportingPosition.IsAfter(j.parent.Header.Position) && status.ImportingPosition.IsBefore(j.position)
 }
 
 func (j *segmentJob) buildAndRespond() {

@@ -102,6 +102,10 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 		err = ssz.DecodeThen(payload, s.recordStatus)
 	case wire.KindSignerClock:
 		err = ssz.DecodeThen(payload, s.recordClock)
+	case wire.KindPoll:
+		err = s.core.Polls.handlePoll(s.Origin, s.groupID, payload)
+	case wire.KindAnswers:
+		err = s.core.Polls.handleAnswers(s.Origin, s.groupID, payload)
 	case wire.KindBuildRequest:
 		return decodeJob(payload, s.newBuildJob)
 	case wire.KindSegmentRequest:

@@ -80,6 +80,8 @@ type simulatedNode struct {
 	running      *coroutine
 	timeRequests []func(context.Context)
 	isClosed     bool
+	// answersDueAt and echoDueAt belong to scheduleLoops.
+	answersDueAt, echoDueAt time.Duration
 	// lastSlot is the slot of the last slot duties, and view the chain of the last maintenance.
 	lastSlot int64
 	view     *chain.View
@@ -171,16 +173,26 @@ func (n *simulatedNode) runLoops() {
 	n.Builder.PrepareProposal()
 	n.Pusher.GossipUncertified()
 	n.Links.RepairPushes()
+	n.scheduleLoops(&n.answersDueAt, n.Polls.SendDueAnswers())
 	if view := n.Chain.GetView(); view != n.view {
 		n.FollowHead()
 		n.Chain.Archive.MaintainStorage()
 
 		n.view = view
 	}
+	n.scheduleLoops(&n.echoDueAt, n.Echo.GossipIfDue())
 	n.Signers.UpdateSigners()
 	duePeers, _ := n.pacer.TakeDue(n.Core, n.listPeerKeys)
 	for _, key := range duePeers {
 		n.sendStatus(n.findPeer(key))
+	}
+}
+
+// scheduleLoops runs the loops after wait, unless that is 0 or the timer of *dueAt already does.
+func (n *simulatedNode) scheduleLoops(dueAt *time.Duration, wait time.Duration) {
+	if wait > 0 && *dueAt != n.Monotonic()+wait {
+		*dueAt = n.Monotonic() + wait
+		n.Host.AfterFunc(wait, n.runLoops)
 	}
 }
 

@@ -371,38 +371,6 @@ func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {
 	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2] [0]]")
 }
 
-// SEGMENT-STATUS-2: the timeout is max(I, 1.5 * t), and only for an uncertified head with a number above 1.
-func TestUncertifiedSegmentsStatusGoesToRemainingPeersAfterTimeout(t *testing.T) {
-	for _, initialRound := range []time.Duration{0, 600 * time.Millisecond} {
-		s := newStreamTest(t, 16)
-		var pacer StatusPacer
-		checkDue := func(expectedWait time.Duration, expectedPeers ...types.EdKey) {
-			t.Helper()
-			peers, wait := pacer.TakeDue(s.Core, func() []types.EdKey { return []types.EdKey{{0}, {1}, {2}} })
-			checkEqual(t, "receivers", peers, expectedPeers...)
-			checkEqual(t, "wait", []time.Duration{wait}, expectedWait)
-		}
-		s.Pusher.initialRound = initialRound
-		timeout := max(s.Chain.GetSegmentInterval(), initialRound*3/2)
-		checkDue(0, types.EdKey{0}, types.EdKey{1}, types.EdKey{2})
-
-		certified := s.network.ContinueSlot(s.first)
-		fixture.ImportBlocks(t, s.Chain, certified)
-		checkDue(timeout, types.EdKey{1})
-		s.certifyBlock(certified)
-		s.advanceClock(timeout)
-		checkDue(0)
-
-		fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(certified))
-		checkDue(timeout, types.EdKey{2})
-		s.advanceClock(timeout - time.Millisecond)
-		checkDue(time.Millisecond)
-		s.advanceClock(time.Millisecond)
-		checkDue(0, types.EdKey{0}, types.EdKey{1})
-		checkDue(0)
-	}
-}
-
 // SYNC-FETCH-2, SYNC-FETCH-3: a node that has missed a push fetches the segment I / 2 after a peer's status.
 func TestAnnouncedSegmentIsFetchedAfterHalfAnInterval(t *testing.T) {
 	for _, intervalMs := range []uint64{0, 100} {
@@ -587,12 +555,12 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsSegmentsCertificate(t *testing.T
 	checkEqual(t, "is_handed_over", append(states, s.IsHandedOver()), false, false, true)
 }
 
-func TestViewChangeTakesAtMostOnePart(t *testing.T) {
-	s := newStreamTest(t, 8192)
+func TestViewChangeTakesAtMostWhatIsPushed(t *testing.T) {
+	s := newStreamTest(t, 65_536)
 	s.certifyBlock(s.first)
-	s.submitTransfers(s.network.MakeTransfers(1, nil, 1100, 1)...)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, wire.MaxPushedTransfers+1, 1)...)
 	block := s.Builder.buildSegment(s.Chain.GetView().Head, s.first.State, types.NewSegmentPosition(1, 1, 1))
-	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, 1024)
+	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, wire.MaxPushedTransfers)
 }
 
 func TestNodeThatIsBehindFinalizesEachSegmentAtItsImport(t *testing.T) {

@@ -153,7 +153,7 @@ var frameLimits = func() map[byte]int {
 	}
 	for _, kinds := range [][2]byte{
 		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindGroupClocks},
-		{wire.KindAttach, wire.KindReachability},
+		{wire.KindAttach, wire.KindTally},
 	} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)

@@ -241,7 +241,7 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 		t.server.Faults.InspectVote(t.server.Core, frame)
 	case frame.Kind == wire.KindPush:
 		t.server.Metrics.ReceivedBlockBytes.Add(float64(len(frame.Payload)))
-	case frame.Kind != wire.KindPing && frame.Kind != wire.KindPong && frame.Kind != wire.KindGroupClocks:
+	case !slices.Contains([]byte{wire.KindPing, wire.KindPong, wire.KindGroupClocks, wire.KindPoll, wire.KindAnswers}, frame.Kind):
 		return wire.NewWrongKindError(frame.Kind)
 	}
 	pushed, err := t.server.Core.Links.HandleFrame(c.getOrigin(), frame)

@@ -34,6 +34,13 @@ func (f *BlockFilter) IsAccepted(slot uint64, root types.Root) bool {
 	return slices.ContainsFunc(f.accepted[slot], func(header acceptedHeader) bool { return header.root == root && header.topic != TopicManifest })
 }
 
+// IsGossiped reports whether a block of slot with root was accepted on a topic of gossipsub.
+func (f *BlockFilter) IsGossiped(slot uint64, root types.Root) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(f.accepted[slot], func(header acceptedHeader) bool { return header.root == root && header.topic != TopicPush })
+}
+
 // IsAcceptedAfter reports whether a block with root was accepted for a position after finalized.
 func (f *BlockFilter) IsAcceptedAfter(root types.Root, finalized types.Position) bool {
 	f.mutex.Lock()

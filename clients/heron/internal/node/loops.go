@@ -33,6 +33,8 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.RunOnSignals(ctx, c.Pusher.GossipUncertified, &signals.Pushes)
 	go wake.RunOnSignals(ctx, c.Links.RepairPushes, &signals.Pushes)
+	go wake.RunOnSignals(ctx, c.Polls.SendDueAnswers, &signals.Answers)
+	go wake.RunOnSignals(ctx, c.Echo.GossipIfDue, &signals.Head, &signals.Polls, &signals.State)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
 	go wake.RunOnSignals(ctx, c.Builder.PrepareProposal, &signals.Tick, &signals.Chain, &signals.Routes)
 	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)

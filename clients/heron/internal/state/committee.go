@@ -84,6 +84,19 @@ func (c *Committee) HasGroup(groupID uint64) bool {
 	return isFound
 }
 
+// GetGroupStakes returns a group's stake in each set, or 0.
+func (c *Committee) GetGroupStakes(groupID uint64) (active, pending uint64) {
+	if index, isFound := c.FindGroup(groupID); isFound {
+		return c.weights[index][0], c.weights[index][1]
+	}
+	return 0, 0
+}
+
+// GetTotalStakes returns the stake of each set.
+func (c *Committee) GetTotalStakes() (active, pending uint64) {
+	return c.totalWeights[0], c.totalWeights[1]
+}
+
 // GetKey returns the key of entry index, or nil if it is invalid (GEN-KEYS-1).
 func (c *Committee) GetKey(index int) *bls.PublicKey {
 	lazy := &c.keys[index]

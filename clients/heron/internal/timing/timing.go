@@ -93,6 +93,8 @@ const (
 	HaveDelay BlockTimer = slot / 480
 	// GridTick is the unit of the timers of grid.md.
 	GridTick BlockTimer = slot / 120
+	// AnswerInterval, a fifth of a tick, separates the frames with one attempt's answers (POLL-ANSWER-1).
+	AnswerInterval BlockTimer = GridTick / 5
 	// SlowPeerPart, PartIdle and Part are the timeouts of PART-REQUEST-2.
 	SlowPeerPart BlockTimer = slot / 24
 	PartIdle     BlockTimer = slot / 6

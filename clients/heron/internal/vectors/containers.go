@@ -30,6 +30,7 @@ var containers = []any{
 	types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.Time{}, wire.SignerStatus{},
 	wire.GroupClock{}, wire.GroupClocks{}, wire.SignerClock{}, wire.ClockSurvey{}, wire.Reachability{},
 	wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
+	wire.BlockID{}, wire.Attempt{}, wire.Poll{}, wire.Answer{}, wire.Answers{}, wire.WeightedAnswer{}, wire.Tally{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.
