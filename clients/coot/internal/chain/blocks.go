@@ -30,13 +30,21 @@ func (t *Tree) useEncodedBlock(entry *Entry, use func(*io.SectionReader) error) 
 }
 
 func (t *Tree) readBlock(entry *Entry) (*types.Block, error) {
+	return decodeStoredBlock(entry, t.useEncodedBlock)
+}
+
+// ReadBlock returns a stored block. Damage is handled as by UseEncodedBlock.
+func (t *Tree) ReadBlock(entry *Entry) (*types.Block, error) {
+	return decodeStoredBlock(entry, t.UseEncodedBlock)
+}
+
+func decodeStoredBlock(entry *Entry, useEncoded func(*Entry, func(*io.SectionReader) error) error) (*types.Block, error) {
 	var encoded []byte
-	err := t.useEncodedBlock(entry, func(reader *io.SectionReader) error {
+	err := useEncoded(entry, func(reader *io.SectionReader) error {
 		encoded = make([]byte, reader.Size())
 		_, err := reader.ReadAt(encoded, 0)
 		return err
 	})
-
 	if err != nil {
 		return nil, err
 	}

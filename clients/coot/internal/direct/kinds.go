@@ -45,8 +45,18 @@ const (
 	KindReachability
 )
 
+// The kinds of frames of polls.md. The first two are for links and signers, and the last goes only to a signer.
+const (
+	KindPoll uint8 = iota + 53
+	KindAnswers
+	KindTally
+)
+
+// IsPollKind reports whether a node reads frames of kind as a part of a poll.
+func IsPollKind(kind uint8) bool { return kind == KindPoll || kind == KindAnswers }
+
 func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= KindReachability
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= KindTally
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

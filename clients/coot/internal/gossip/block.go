@@ -182,6 +182,11 @@ func (v *Validator) HasAcceptedBlock(root types.Root) bool {
 	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root })
 }
 
+// HasGossipedBlock is HasAcceptedBlock without the pushes.
+func (v *Validator) HasGossipedBlock(root types.Root) bool {
+	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root && accepted.topic != TopicPush })
+}
+
 // HasAcceptedBody is HasAcceptedBlock without the manifests.
 func (v *Validator) HasAcceptedBody(root types.Root) bool {
 	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root && accepted.topic != TopicManifest })

@@ -167,7 +167,8 @@ func (m *Manager) Serve(accepted *direct.Conn, linkState []byte) error {
 }
 
 func isLinkKind(kind uint8) bool {
-	return kind >= grid.KindLinkState && kind <= grid.KindAttendance || kind >= direct.KindPushedBlock && kind <= direct.KindGroupClocks
+	return kind >= grid.KindLinkState && kind <= grid.KindAttendance || kind >= direct.KindPushedBlock && kind <= direct.KindGroupClocks ||
+		direct.IsPollKind(kind)
 }
 
 func (m *Manager) runConnection(current connection, linkState []byte) (err error) {

@@ -22,6 +22,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/groupclock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
+	"puddlewick.example/puddlewick/clients/coot/internal/polls"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/roundtrip"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
@@ -112,6 +113,9 @@ type core struct {
 	pushes      pushState
 	groupClocks *groupclock.Table
 	omissions   omissionState
+	polls       *polls.Relay
+	// echo is that of the current head, or nil.
+	echo atomic.Pointer[pendingEcho]
 	// isStopping is set by handOver.
 	isStopping atomic.Bool
 	// stateChangedAt is the monotonic time at which appliedState was set.
@@ -119,7 +123,7 @@ type core struct {
 	// notStreamingAt is the monotonic time of the latest tick at which the node was not ready or not streaming.
 	notStreamingAt atomic.Int64
 
-	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal, announcementSignal limits.Signal
+	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal, echoSignal limits.Signal
 
 	// Each of these belongs to one task.
 	lastSlot, upkeepSlot, lastThird int64
@@ -134,7 +138,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n = &core{
 		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64, upkeepSlot: math.MinInt64,
 		stateSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(), maintenanceSignal: limits.NewSignal(),
-		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(), announcementSignal: limits.NewSignal(),
+		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(), echoSignal: limits.NewSignal(),
 	}
 	chainOptions := options.chainOptions
 	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
@@ -151,6 +155,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.roundTrips = roundtrip.New(&n.network.Config, n.clock, n.member, rand.New(rand.NewChaCha8(sha256.Sum256(options.seed[:]))))
 	n.prober = roundtrip.NewProber(n.clock, rand.New(rand.NewChaCha8(sha256.Sum256(append(options.seed[:], 1)))))
 	n.groupClocks = groupclock.New(&n.network.Config, n.clock, n.member)
+	n.polls = polls.New(n.chain, n.clock, n, n.member)
 	n.votes = newVoteService(n, rand.New(random))
 	n.proposer = &proposer{node: n, signal: limits.NewSignal()}
 	n.signers = signerport.New(n.chain, n.clock, n, n.member, n.logger)
@@ -191,7 +196,7 @@ func (n *core) getUsage() []limits.Usage {
 	return slices.Concat(
 		n.chain.GetUsage(), n.chain.Processor.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(),
 		[]limits.Usage{n.exchange.GetUsage(n.chain.GetBlockLimit()), n.imports.getUsage(n.chain.GetBlockLimit()),
-			n.signers.GetUsage(), n.forwarder.GetUsage(), n.votes.getUsage()},
+			n.signers.GetUsage(), n.forwarder.GetUsage(), n.votes.getUsage(), n.polls.GetUsage()},
 	)
 }
 
@@ -215,7 +220,8 @@ func (n *core) listTasks() []task {
 		{n.forwardSignal, n.forwarder.Step},
 		{n.pool.CandidateSignal, n.pool.VerifyStreamedCandidates},
 		{n.pingSignal, n.sendPings},
-		{n.announcementSignal, n.announceUncertifiedHead},
+		{n.echoSignal, n.echoUncertifiedHead},
+		{n.polls.Signal, n.polls.Step},
 		{n.signers.Signal, n.signers.Step},
 		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {

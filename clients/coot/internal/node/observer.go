@@ -43,7 +43,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		} else {
 			n.BroadcastStatus()
 		}
-		n.scheduleHeadAnnouncement(view.Head)
+		n.scheduleEcho(view.Head)
 		n.validator.ExpireMessages()
 		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}

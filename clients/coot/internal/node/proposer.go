@@ -257,7 +257,7 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 	}
 	limit := plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position)
 	if plan.Position.IsViewChange() {
-		limit = min(limit, types.PartTransfers) // The build must end within its backup's turn (SEGMENT-BUILD-1).
+		limit = min(limit, gossip.MaxPushedTransfers) // A view change must be pushed (SEGMENT-BUILD-1).
 	}
 	// A full block would be too late to be signed, and an empty one would displace those of other nodes (FORWARD-5).
 	if isOverloaded {

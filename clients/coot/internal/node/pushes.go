@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
-	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
@@ -23,12 +22,6 @@ const (
 	// maxRunningPushes of one member wait for their validation or import. Sync fetches what is dropped.
 	maxRunningPushes = 4
 )
-
-// headAnnouncement is a status that is due at the monotonic time dueAt, unless head has a certificate by then.
-type headAnnouncement struct {
-	head  *chain.Entry
-	dueAt time.Duration
-}
 
 // ownPush is a block of this node's signer that has no certificate yet.
 type ownPush struct {
@@ -51,8 +44,6 @@ type pushState struct {
 	largeBlock atomic.Pointer[types.Block]
 	// uncertified is the latest own push, or nil.
 	uncertified atomic.Pointer[ownPush]
-	// announcement is that of the current head, or nil.
-	announcement atomic.Pointer[headAnnouncement]
 
 	// mutex guards the fields below. initialRoot is the latest initial segment while it has no certificate, and otherwise zero.
 	mutex                       sync.Mutex
@@ -83,39 +74,13 @@ func (s *pushState) getCertificateTime() time.Duration {
 	return s.certificateTime
 }
 
-// getCertificateTimeout returns max(I, 1.5 * t) of SEGMENT-PUSH-1 and SEGMENT-STATUS-2.
+// getCertificateTimeout returns max(I, 1.5 * t) of SEGMENT-PUSH-1 and POLL-ECHO-1.
 func (n *core) getCertificateTimeout() time.Duration {
 	certificateTime := n.pushes.getCertificateTime()
 	if certificateTime > n.network.GetDuration(timing.Slot) {
 		certificateTime = 0 // It has measured an outage or a pause.
 	}
 	return max(n.chain.GetSegmentInterval(), certificateTime*3/2)
-}
-
-// scheduleHeadAnnouncement starts the certificate timeout of a new head with a number above 1, and cancels that of the previous head.
-func (n *core) scheduleHeadAnnouncement(head *chain.Entry) {
-	if head.Header.Position.GetNumber() <= 1 {
-		n.pushes.announcement.Store(nil)
-		return
-	}
-	n.pushes.announcement.Store(&headAnnouncement{head: head, dueAt: n.clock.Elapsed() + n.getCertificateTimeout()})
-	n.announcementSignal.Notify()
-}
-
-// announceUncertifiedHead sends the status to the peers that have not had the head, if its certificate timeout has expired (SEGMENT-STATUS-2).
-// It returns the time after which to call it again.
-func (n *core) announceUncertifiedHead() time.Duration {
-	pending := n.pushes.announcement.Load()
-	if pending == nil {
-		return clock.Never
-	}
-	if wait := pending.dueAt - n.clock.Elapsed(); wait > 0 {
-		return wait
-	}
-	if n.pushes.announcement.CompareAndSwap(pending, nil) && n.chain.FindCertificate(pending.head) == nil {
-		n.CompleteStatuses(pending.head.Root)
-	}
-	return clock.Never
 }
 
 func (n *core) isPushed(block *types.Block) bool {

@@ -264,22 +264,21 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
 	f.expectElapsed("queued transfer", start, timing.StreamInterval)
 }
 
-func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
-	f := newStreamingFixture(t, 16384)
+func TestViewChangeIsBuiltDuringAnImportAndFitsAPush(t *testing.T) {
+	f := newStreamingFixture(t, 400_000)
 	parent := f.importInitial(f.Genesis, 1)
 	f.deliverCertificate(f.CertifyBlock(parent))
-	f.submitTransfers(signTransfers(f.NewSender(0), 2*types.PartTransfers))
+	f.submitTransfers(signTransfers(f.NewSender(0), 12_289))
 	signer := f.attachSigner(f.core.chain.GetHeadSchedule().GetBackup(2))
 	request := wire.NewFrame(direct.KindSegmentRequest, &types.SegmentRequest{
 		Position: types.NewSegmentPosition(1, 1, 1), ParentRoot: parent.Root, WaitMs: 100, TimeoutMs: 1000,
 	})
 	finishImport := f.core.imports.startImport(f.ExtendSegment(parent, signTransfers(f.NewSender(1), types.PartTransfers+1)...).Block)
-	if signer.requestProposal(request) != nil {
-		t.Error("a view change was built during the import, expected none")
-	}
-	finishImport()
-	if built := signer.requestProposal(request); built == nil || built.TransferCount != types.PartTransfers {
-		t.Errorf("manifest=%v after the import has ended without a block, expected %d transfers", built, types.PartTransfers)
+	defer finishImport()
+	if built := signer.requestProposal(request); built == nil {
+		t.Error("SEGMENT-BUILD-1: no view change was built during the import")
+	} else if built.TransferCount != 12_288 {
+		t.Errorf("SEGMENT-BUILD-1: transfer_count=%d, expected 12288", built.TransferCount)
 	}
 }
 

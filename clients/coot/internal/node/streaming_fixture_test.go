@@ -86,13 +86,12 @@ type streamingFixture struct {
 	links, banned                                     []grid.Origin
 	broadcastCount, singleStatusCount, publishedCount int
 	peers                                             []wire.PeerStatus
-	announcedRoots                                    []types.Root
 	hasOnlyDialledLinks                               bool
 	metricsHandler                                    http.Handler
 }
 
-func newStreamingFixture(t *testing.T, blockLimit uint64) *streamingFixture {
-	network, disk, injector := testchain.New(t, 4, blockLimit, testchain.UseVersion3), new(memstore.Store), new(faults.Injector)
+func newStreamingFixture(t *testing.T, blockLimit uint64, options ...func(*types.Genesis)) *streamingFixture {
+	network, disk, injector := testchain.New(t, 4, blockLimit, append(options, testchain.UseVersion3)...), new(memstore.Store), new(faults.Injector)
 	f := &streamingFixture{Network: network, t: t, clock: &steppingClock{Manual: network.Clock}, sent: map[types.EdKey]*frameLog{}}
 	network.OpenChain(disk, chain.Options{})
 	network.Clock.Set(network.GetSlotStart(1))
@@ -155,9 +154,7 @@ func (f *streamingFixture) BroadcastStatus() { f.broadcastCount++ }
 
 func (f *streamingFixture) SendStatusToNextPeer() { f.singleStatusCount++ }
 
-func (f *streamingFixture) CompleteStatuses(headRoot types.Root) {
-	f.announcedRoots = append(f.announcedRoots, headRoot)
-}
+func (*streamingFixture) CompleteStatuses(types.Root) {}
 
 func (f *streamingFixture) ListLinks() []grid.Origin { return f.links }
 

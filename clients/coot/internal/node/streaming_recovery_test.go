@@ -12,42 +12,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-func TestUncertifiedHeadIsAnnouncedAfterTheCertificateTimeout(t *testing.T) {
-	for _, certificateIntervals := range []time.Duration{0, 2} {
-		f := newStreamingFixture(t, 16)
-		interval := f.core.chain.GetSegmentInterval()
-		timeout := max(interval, certificateIntervals*interval*3/2)
-		expectAnnounced := func(name string, delay time.Duration, expected ...types.Root) {
-			t.Helper()
-			f.clock.advanceTime(delay)
-			f.core.announceUncertifiedHead()
-			if !slices.Equal(f.announcedRoots, expected) {
-				t.Errorf("SEGMENT-STATUS-2: %s: timeout=%s roots=%v, expected %v", name, timeout, f.announcedRoots, expected)
-			}
-			f.announcedRoots = nil
-		}
-		tip := f.importInitial(f.Genesis, 1)
-		expectAnnounced("initial segment", certificateIntervals*interval)
-		f.deliverCertificate(f.CertifyBlock(tip))
-		importSegment := func() {
-			tip = f.ExtendSegment(tip)
-			f.ImportBlocks(f.core.chain, tip)
-		}
-		importSegment()
-		f.deliverCertificate(f.CertifyBlock(tip))
-		expectAnnounced("certified head", timeout)
-		importSegment()
-		expectAnnounced("before the timeout", timeout-time.Millisecond)
-		importSegment()
-		if wait := f.core.announceUncertifiedHead(); wait != timeout {
-			t.Errorf("wait=%s, expected %s", wait, timeout)
-		}
-		expectAnnounced("timeout of the previous head", time.Millisecond)
-		expectAnnounced("timeout of the head", timeout-time.Millisecond, tip.Root)
-		expectAnnounced("after the announcement", timeout)
-	}
-}
-
 func TestFailedForwardingConnectionIsRedialledWithinTwoIntervals(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	logs, limit := f.addRoutes(), 2*f.core.chain.GetSegmentInterval()

@@ -136,6 +136,12 @@ func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {
 		n.handleSegmentFrame(origin, kind, payload)
 		return
 	}
+	if direct.IsPollKind(kind) {
+		if err := n.HandlePollFrame(origin, 0, kind, payload); err != nil {
+			n.BanLink(origin, err)
+		}
+		return
+	}
 	if kind == direct.KindGroupClocks {
 		n.handleGroupClocks(origin, payload)
 		return

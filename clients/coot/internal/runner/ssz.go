@@ -36,6 +36,7 @@ var containers = func() map[string]reflect.Type {
 		types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, types.Segments{}, types.Backing{}, types.SignerStatus{}, types.Time{},
 		types.Ping{}, types.SegmentRequest{}, types.SegmentStatus{}, types.SignerClock{}, types.GroupClock{}, types.GroupClocks{},
 		types.ClockSurvey{}, types.Reachability{},
+		types.BlockID{}, types.Attempt{}, types.Poll{}, types.Answer{}, types.Answers{}, types.WeightedAnswer{}, types.Tally{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

@@ -17,7 +17,7 @@ func isSignerKind(kind uint8) bool {
 		direct.KindSegmentRequest, direct.KindSignerStatus, direct.KindSignerClock:
 		return true
 	}
-	return false
+	return direct.IsPollKind(kind)
 }
 
 // Serve serves a signer until its connection fails.

@@ -53,6 +53,8 @@ type Node interface {
 	// CompleteDraft fills a draft from previews, and asks the builder for the rest.
 	CompleteDraft(draft *broadcast.Draft, builder types.RouteNode, slot uint64)
 	SubmitVote(origin grid.Origin, vote *types.SubmittedVote)
+	// HandlePollFrame takes frame 53 or 54 from a signer of groupID, without blocking. An error is a violation.
+	HandlePollFrame(origin grid.Origin, groupID uint64, kind uint8, payload []byte) error
 	// SubmitRoute and SubmitBlock validate as gossip and publish. isSource is false for a block that the node has only confirmed.
 	SubmitRoute(encoded []byte)
 	SubmitBlock(block *types.Block, isSource bool)
@@ -151,10 +153,22 @@ func (p *Port) GetUsage() limits.Usage {
 
 // ReportVote tells a signer of a vote by its group that it has not submitted (SERVE-7).
 func (p *Port) ReportVote(origin grid.Origin, vote *types.PointVote) {
+	p.SendFrame(origin, wire.NewFrame(direct.KindSeenVote, vote))
+}
+
+// SendFrame sends a frame to a signer, if it is still attached.
+func (p *Port) SendFrame(origin grid.Origin, frame wire.Frame) {
 	for _, current := range p.listSessions() {
 		if current.origin == origin {
-			current.connection.Send(wire.NewFrame(direct.KindSeenVote, vote))
+			current.connection.Send(frame)
 		}
+	}
+}
+
+// SendToAll sends a frame to every attached signer.
+func (p *Port) SendToAll(frame wire.Frame) {
+	for _, current := range p.listSessions() {
+		current.connection.Send(frame)
 	}
 }
 

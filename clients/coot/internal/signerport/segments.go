@@ -54,15 +54,7 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 			return nil
 		}
 		now := p.clock.Elapsed()
-		// The signer would discard a view change beside a large segment that is arriving, whose import the build would delay.
-		isSuperseded := false
-		if request.Position.IsViewChange() {
-			importing, _ := p.node.FindImportingPosition()
-			isSuperseded = importing.IsAfter(plan.Parent.Header.Position) && importing.IsBefore(request.Position)
-		}
-		if isSuperseded {
-			dueAt = now + max(waitTime, p.chain.GetStreamDuration(timing.ImportingStatusInterval))
-		} else if p.node.HasIncludable(plan.ParentState) {
+		if p.node.HasIncludable(plan.ParentState) {
 			dueAt = min(dueAt, now+waitTime)
 		} else {
 			dueAt = clock.Never

@@ -87,7 +87,7 @@ func (s *Session) DetachSigner() {
 	p.kept = slices.DeleteFunc(p.kept, func(kept keptBlock) bool { return kept.session == s })
 }
 
-// HandleFrame takes a frame from the signer. It passes a vote on at once, and returns any slower work as a task.
+// HandleFrame takes a frame from the signer. It passes votes, polls and answers on at once, and returns any slower work as a task.
 // Tasks may run concurrently. An error ends the session.
 func (s *Session) HandleFrame(kind uint8, payload []byte) (task func(), err error) {
 	switch kind {
@@ -97,6 +97,8 @@ func (s *Session) HandleFrame(kind uint8, payload []byte) (task func(), err erro
 		return nil, s.handleStatus(payload)
 	case direct.KindSignerClock:
 		return nil, s.handleClock(payload)
+	case direct.KindPoll, direct.KindAnswers:
+		return nil, s.relayPollFrame(kind, payload)
 	case direct.KindRoute:
 		return s.makeRouteTask(payload)
 	case direct.KindBuildRequest:
@@ -143,6 +145,14 @@ func (s *Session) submitVote(payload []byte) error {
 		s.port.BanSigner(s.origin, err)
 	} else if s.port.isReady() {
 		s.port.node.SubmitVote(s.origin, submitted)
+	}
+	return err
+}
+
+func (s *Session) relayPollFrame(kind uint8, payload []byte) error {
+	err := s.port.node.HandlePollFrame(s.origin, s.groupID, kind, payload)
+	if err != nil {
+		s.port.BanSigner(s.origin, err)
 	}
 	return err
 }

@@ -37,6 +37,8 @@ const Slot SlotTimer = 1
 const (
 	// GridTick is the unit of the delays in a vote round (grid.md).
 	GridTick SegmentTimer = 1.0 / 120
+	// AnswerInterval separates two batches of answers to one attempt (POLL-ANSWER-1).
+	AnswerInterval = GridTick / 5
 	// GossipDelay is what a ready node gives gossip and the grid before it fetches, at most half the segment interval (SYNC-FETCH-3).
 	GossipDelay SegmentTimer = 1.0 / 6
 	// ParentWait is how long a gossiped block waits for its parent's assembly and import.
