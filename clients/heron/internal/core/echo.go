@@ -24,7 +24,7 @@ func (e *HeadEcho) GossipIfDue() time.Duration {
 		e.root, e.dueAt, e.isDone = head.Root, now+c.Pusher.getCertificateTimeout(), false
 	}
 	slot := head.Header.GetSlot()
-	if e.isDone || head.Header.Position.GetNumber() <= 1 || types.IsOlder(slot, c.Chain.GetClockSlot(), 1) ||
+	if e.isDone || c.Chain.GetSegmentLimit() == 1 || !head.Header.Position.IsSegment() || types.IsOlder(slot, c.Chain.GetClockSlot(), 1) ||
 		c.Chain.Proposals.FindCertificate(head.Root) != nil || c.Gossip.Blocks.IsGossiped(slot, head.Root) {
 		return 0
 	}

@@ -196,10 +196,11 @@ func (s *streamTest) checkEcho(expectedWait time.Duration, expectedTopics ...str
 	checkEqual(s.t, "topics", slices.DeleteFunc(gossip.ListTopics(), func(topic string) bool { return s.published[topic] == nil }), expectedTopics...)
 }
 
-// POLL-ECHO-1: the timeout is max(I, 1.5 * t), and only for an uncertified head with a number above 1 that was not gossiped.
+// POLL-ECHO-1: the timeout is max(I, 1.5 * t), and only for an uncertified head that was not gossiped.
 func TestUncertifiedHeadIsGossipedAfterTimeout(t *testing.T) {
 	for _, initialRound := range []time.Duration{0, 1200 * time.Millisecond} {
 		s := newStreamTest(t, 16)
+		s.checkEcho(s.Chain.GetSegmentInterval())
 		s.advanceClock(initialRound)
 		s.certifyBlock(s.first)
 		timeout := max(s.Chain.GetSegmentInterval(), initialRound*3/2)
@@ -237,6 +238,7 @@ func TestAttemptOnItsParentGossipsTheHeadAtOnce(t *testing.T) {
 			func() { p.checkRelay(p.own, wire.Poll{Attempt: p.attempt}, true) },
 			func() { fixture.ImportBlocks(t, p.Chain, segment) },
 		}
+		p.certifyBlock(p.first)
 		expectedWait := time.Duration(0)
 		if !isPollFirst {
 			slices.Reverse(steps)
