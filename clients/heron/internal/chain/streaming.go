@@ -12,11 +12,20 @@ import (
 
 // Limits of SEGMENT-BULK-1.
 const (
-	maxStreamedTransfers = 65_536
-	bulkWindowSlots      = 4
-	maxBulkSlots         = 1
-	maxUnjustifiedSlots  = 4
+	maxStreamedTransfers        = 65_536
+	maxStreamedInitialTransfers = 196_608
+	bulkWindowSlots             = 4
+	maxBulkSlots                = 1
+	maxUnjustifiedSlots         = 4
 )
+
+// isLargeSegment has a higher limit for an initial segment, which takes a whole slot's backlog.
+func isLargeSegment(entry *store.Entry) bool {
+	if entry.Header.Position.IsInitial() {
+		return entry.TransferCount > maxStreamedInitialTransfers
+	}
+	return entry.TransferCount > maxStreamedTransfers
+}
 
 // slotLoad summarizes the segments of one slot of a chain.
 type slotLoad struct {
@@ -48,7 +57,7 @@ func (r *Reader) listRecentLoads(head *store.Entry) (loads [bulkWindowSlots]slot
 			}
 			break
 		}
-		add(entry.Header.GetSlot(), slotLoad{entry.TransferCount, entry.TransferCount > maxStreamedTransfers})
+		add(entry.Header.GetSlot(), slotLoad{entry.TransferCount, isLargeSegment(entry)})
 		entry = r.Store.GetEntry(entry.Header.ParentRoot)
 	}
 	cache.head, cache.loads = head, loads
@@ -58,7 +67,7 @@ func (r *Reader) listRecentLoads(head *store.Entry) (loads [bulkWindowSlots]slot
 // IsStreaming reports whether transfers travel as they arrive, or once a slot, which suits a backlog (SEGMENT-BULK-1).
 func (r *Reader) IsStreaming() bool {
 	view := r.GetView()
-	if r.GetSegmentLimit() == 1 || view.Head.TransferCount > maxStreamedTransfers ||
+	if r.GetSegmentLimit() == 1 || isLargeSegment(view.Head) ||
 		types.IsOlder(view.Head.Header.JustifiedPosition.GetSlot(), r.GetClockSlot(), maxUnjustifiedSlots) {
 		return false
 	}
@@ -73,7 +82,7 @@ func (r *Reader) IsStreaming() bool {
 
 // IsHeadBulk reports whether the head is a bulk segment (SEGMENT-BULK-1).
 func (v *View) IsHeadBulk(config *types.Config) bool {
-	return v.Head.TransferCount > maxStreamedTransfers || v.HeadState.Core.SlotTransferCount >= uint64(v.HeadState.GetParameters().GetBlockLimit(config))
+	return isLargeSegment(v.Head) || v.HeadState.Core.SlotTransferCount >= uint64(v.HeadState.GetParameters().GetBlockLimit(config))
 }
 
 // GetSegmentInterval returns I by the head state (STF-INTERVAL-1).
@@ -110,7 +119,7 @@ func (p *Proposals) FindSegmentParent(root types.Root, position types.Position, 
 		schedule.GetSegmentProposer(p.Rules.GenesisRoot, position) != groupID {
 		return nil, nil
 	}
-	isAfterLargeSegment := parent.TransferCount > maxStreamedTransfers && !position.IsFirstInSlot(parent.Header.Position)
+	isAfterLargeSegment := isLargeSegment(parent) && !position.IsFirstInSlot(parent.Header.Position)
 	if isAfterLargeSegment || schedule.GetTransferRoom(config, position) <= 0 {
 		return nil, nil
 	}

@@ -602,3 +602,13 @@ func TestBackupThatHasTakenOverGetsTransfersByItsRouteForALaterSlot(t *testing.T
 	}
 	checkEqual(t, "targets that get each batch", urgentKeys, 2, 9)
 }
+
+// SEGMENT-BULK-1: a slot's backlog gets children.
+func TestInitialSegmentIsLargeOnlyAboveItsOwnLimit(t *testing.T) {
+	s := newStreamTest(t, 250_000)
+	transfers := s.network.MakeTransfers(1, nil, 65_537, 1)
+	initial := s.network.ExtendChain(s.first, 1, true, transfers...)[0]
+	fixture.ImportBlocks(t, s.Chain, initial)
+	parent, _ := s.Chain.Proposals.FindSegmentParent(initial.Root, initial.Header.Position.GetSuccessor(), initial.Header.Proposer)
+	checkEqual(t, "is_streaming, has_child, is_bulk", []bool{s.Chain.IsStreaming(), parent != nil, s.Chain.GetView().IsHeadBulk(s.Config)}, true, true, false)
+}
