@@ -102,7 +102,7 @@ func getSpread(r *round) time.Duration {
 // own spread: with fixed timers, a starved network would flush more often and starve itself further.
 func (p *Pool) getFlushTime(r *round) time.Duration {
 	present, total := p.getOwnWeights(r)
-	if present == total || r.flushCount == 0 && p.hasExpectedVotes(r) {
+	if present == total || !r.hasFlushedExpected && p.hasExpectedVotes(r) {
 		return p.getNow()
 	}
 	ratio := min(float64(total-present)/float64(present), maxMissingRatio)
@@ -115,7 +115,9 @@ func (p *Pool) getFlushTime(r *round) time.Duration {
 	flushAt, weight := r.votes[len(r.votes)-1].arrivedAt+delay, uint64(0)
 	for _, vote := range r.votes {
 		weight += vote.weight
-		if 4*weight >= 3*total {
+		if 4*weight >= 3*total && !p.isFlushVerified(r) { // A further flush costs no pairing.
+			return vote.arrivedAt
+		} else if 4*weight >= 3*total {
 			return min(flushAt, vote.arrivedAt+p.getTicks(1))
 		}
 	}
@@ -130,7 +132,7 @@ func (p *Pool) flushIfDue(r *round) {
 		return
 	}
 	getSum := p.addOwnVotes
-	if r.data.GetBlockPosition().IsInitial() || p.isCautious() || !p.Chain.HasBlock(r.data.BlockRoot) {
+	if p.isFlushVerified(r) {
 		getSum = p.sumOwnVotes
 	}
 	sum := getSum(r)
@@ -144,6 +146,8 @@ func (p *Pool) flushIfDue(r *round) {
 	}
 	r.flushed, r.lastFlushAt = sum, now
 	r.flushCount++
+	present, total := p.getOwnWeights(r)
+	r.hasFlushedExpected = present == total || p.hasExpectedVotes(r)
 	frame := sum.toSumFrame(r)
 	for _, collector := range p.ListForeignCollectors(r.blockSlot) {
 		p.sendFrame(collector, frame)

@@ -76,6 +76,8 @@ type round struct {
 	flushCount                int
 	firstFlushAt, lastFlushAt time.Duration
 	hasRepaired               bool
+	// hasFlushedExpected is set if the latest flush had every expected group (GRID-FLUSH-2).
+	hasFlushedExpected bool
 	// relayedMembers lists the members whose repair sum this node has passed on.
 	relayedMembers []uint64
 

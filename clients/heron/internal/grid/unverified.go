@@ -16,6 +16,11 @@ const (
 // isCautious reports whether this node verifies each sum before it sends it (SEGMENT-SUM-1).
 func (p *Pool) isCautious() bool { return p.getNow() < p.cautiousUntil }
 
+// isFlushVerified implements SEGMENT-SUM-1.
+func (p *Pool) isFlushVerified(r *round) bool {
+	return r.data.GetBlockPosition().IsInitial() || p.isCautious() || !p.Chain.HasBlock(r.data.BlockRoot)
+}
+
 // becomeCautious may run inside a round's search for invalid terms, so it leaves the new flushes to the timer.
 func (p *Pool) becomeCautious() {
 	p.cautiousUntil = p.getNow() + p.Rules.Config.Slots(cautiousSlots)
