@@ -36,9 +36,9 @@ func (n *core) SendToSigners(frame wire.Frame) { n.signers.SendToAll(frame) }
 // HandleAttempt implements polls.Host.
 func (n *core) HandleAttempt() { n.echoSignal.Notify() }
 
-// scheduleEcho starts the certificate timeout of a new head with a number above 1, and cancels that of the previous head.
+// scheduleEcho starts the certificate timeout of a new head, and cancels that of the previous head.
 func (n *core) scheduleEcho(head *chain.Entry) {
-	if head.Header.Position.GetNumber() <= 1 {
+	if n.chain.GetSegmentLimit() == 1 {
 		n.echo.Store(nil)
 		return
 	}

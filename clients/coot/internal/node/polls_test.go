@@ -222,7 +222,7 @@ func TestUncertifiedHeadIsGossipedAfterTheCertificateTimeout(t *testing.T) {
 		interval := f.core.chain.GetSegmentInterval()
 		timeout := max(interval, certificateIntervals*interval*3/2)
 		tip := f.importInitial(f.Genesis, 1)
-		f.expectEchoes("initial segment", certificateIntervals*interval, 0)
+		f.expectEchoes("initial segment", certificateIntervals*interval, min(1, int(certificateIntervals)))
 		f.deliverCertificate(f.CertifyBlock(tip))
 		importSegment := func() {
 			tip = f.ExtendSegment(tip)
