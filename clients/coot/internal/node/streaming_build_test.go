@@ -160,7 +160,7 @@ func TestStreamingEndsWithTwoBulkSlotsOrWithoutCertificates(t *testing.T) {
 }
 
 func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
-	f := newStreamingFixture(t, 100_000)
+	f := newStreamingFixture(t, 250_000)
 	initial := f.importInitial(f.Genesis, 1)
 	later := f.ExtendSegment(initial)
 	// The pool reads only the number of transfers, so they need no signatures.
@@ -173,8 +173,8 @@ func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
 			t.Errorf("SEGMENT-BULK-1: position=%d transfer_count=%d, expected is_streaming=%t", head.Header.Position, transferCount, expected)
 		}
 	}
-	expectStreaming(initial, 65_537, false)
-	expectStreaming(initial, 65_536, true)
+	expectStreaming(initial, 196_609, false)
+	expectStreaming(initial, 196_608, true)
 	f.ImportBlocks(f.core.chain, later)
 	expectStreaming(later, 65_536, true)
 	expectStreaming(later, 65_537, false)

@@ -51,6 +51,9 @@ func (p *Pool) NoteImport(block *types.Block, post *state.State) {
 		transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
 	summary.isFull = summary.transferCount >= p.chain.Network.GetBlockLimit(&post.StateCore)
 	summary.isLarge = len(block.Body.Transfers) > largeSegmentLength
+	if block.Header.Position.IsInitial() {
+		summary.isLarge = len(block.Body.Transfers) > largeInitialSegmentLength
+	}
 	summary.isBulk = summary.isFull || summary.isLarge
 	parent, _ := p.backlog.summaries.Peek(block.Header.ParentRoot)
 	summary.hasBulk = summary.isBulk || post.SlotSegmentCount > 1 && parent.hasBulk

@@ -13,6 +13,8 @@ import (
 const (
 	// A segment with more than largeSegmentLength transfers is large (SEGMENT-BULK-1).
 	largeSegmentLength = 65_536
+	// An initial segment has the backlog of the slot before, and needs children for that to shrink.
+	largeInitialSegmentLength = 196_608
 	// maxStreamingLagSlots is how far the justified slot of a streaming node's head may be behind the clock.
 	maxStreamingLagSlots = 4
 	// A sender's transfers past its first senderSegmentShare leave room for other senders (SEGMENT-SHARE-1).
