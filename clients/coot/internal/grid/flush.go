@@ -43,10 +43,15 @@ func (p *Pool) hasBlock(current *round) bool {
 	})
 }
 
-// sumForFlush returns the sum of the counted own votes, or nil, and the kind of its frame.
+// isSumUnverified reports whether a round's flush sends frame 29.
 // Collectors verify the total, so a later segment's sum needs a check only to assign blame (SEGMENT-SUM-1).
+func (p *Pool) isSumUnverified(current *round) bool {
+	return !current.data.GetPosition().IsInitial() && !p.isCautious() && p.hasBlock(current)
+}
+
+// sumForFlush returns the sum of the counted own votes, or nil, and the kind of its frame.
 func (p *Pool) sumForFlush(current *round) (sum *term, kind uint8) {
-	if terms := current.listOwnTerms(); len(terms) > 0 && !current.data.GetPosition().IsInitial() && !p.isCautious() && p.hasBlock(current) {
+	if terms := current.listOwnTerms(); len(terms) > 0 && p.isSumUnverified(current) {
 		if sum := addTerms(terms); !sum.isOffCurve {
 			return sum, KindUnverifiedSum
 		}
@@ -122,7 +127,10 @@ func (p *Pool) computeFlushTime(current *round) time.Duration {
 		return clock.Never
 	}
 	present, total := p.weighOwnVotes(current, votes)
-	if present == total || flush.count == 0 && p.hasExpectedGroups(current, votes) {
+	if present == total || flush.count == 0 && 4*present >= 3*total && p.isSumUnverified(current) {
+		return 0
+	}
+	if p.hasExpectedGroups(current, votes) && (flush.count == 0 || !p.hasExpectedGroups(current, slices.DeleteFunc(slices.Clone(votes), isUnsent))) {
 		return 0
 	}
 

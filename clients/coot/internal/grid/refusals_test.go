@@ -20,8 +20,8 @@ type sumFixture struct {
 	links []Origin
 }
 
-func newSumFixture(t *testing.T) *sumFixture {
-	f := &sumFixture{Network: testchain.New(t, 1, 1, testchain.UseVersion3), t: t}
+func newSumFixture(t *testing.T, options ...func(*types.Genesis)) *sumFixture {
+	f := &sumFixture{Network: testchain.New(t, 1, 1, append(options, testchain.UseVersion3)...), t: t}
 	opened := f.OpenChain(new(memstore.Store), chain.Options{})
 	f.pool = New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: f.Verifier, Clock: f.Clock, Random: rand.New(rand.NewPCG(1, 2))})
 	for index, member := range []uint64{0, 1, 2, 3, 1} {

@@ -49,6 +49,17 @@ func UseVersion3(genesis *types.Genesis) {
 	genesis.Shape, genesis.ProtocolVersion, genesis.SegmentIntervalMs = types.ShapeLedger, types.Version3, 375
 }
 
+// AddGroups returns an option of New that gives member 0 groupCount further groups.
+func AddGroups(groupCount int) func(*types.Genesis) {
+	return func(genesis *types.Genesis) {
+		for range groupCount {
+			key := getGroupKey(uint64(len(genesis.Groups))).GetPublicKey().Bytes()
+			genesis.Groups = append(genesis.Groups, types.GenesisGroup{PublicKey: key, ValidatorCount: 1})
+			genesis.Validators = append(genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
+		}
+	}
+}
+
 // New returns a version 2 network with 8-slot epochs that finalizes every block, unless options change that.
 func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, options ...func(*types.Genesis)) *Network {
 	genesis := &types.Genesis{Shape: types.ShapeExtended, ProtocolVersion: types.Version2, Config: types.Config{
