@@ -257,6 +257,9 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 	c.socket.SetAcknowledgementTimeout(timeout)
 }
 
+// ReadRoundTrip returns TCP's shortest recent round trip, or 0 if the kernel reports none.
+func (c *Conn) ReadRoundTrip() time.Duration { return c.socket.ReadRoundTrip() }
+
 // Send writes frames together and never blocks. A reader that falls behind is disconnected (SERVE-8); Read then reports the failure.
 func (c *Conn) Send(frames ...wire.Frame) {
 	c.mutex.Lock()

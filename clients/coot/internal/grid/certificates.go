@@ -21,6 +21,8 @@ const (
 	// A certificate goes to foreignFanout foreign links, or twice as many from a node with fewer than minOwnLinks own ones (GRID-CERT-1).
 	foreignFanout = 3
 	minOwnLinks   = 2
+	// nearFanout of those are near links.
+	nearFanout = 2
 	// Request n, from 1, goes to requestFanout links firstRequestTicks * (2^n - 1) ticks after the schedule starts (GRID-CERT-2).
 	requestFanout      = 2
 	firstRequestTicks  = 5
@@ -78,7 +80,7 @@ func (p *Pool) adoptCertificate(current *round, verified *term, isFromOwnLink bo
 		fanout *= 2
 	}
 	required := p.selectLinks(func(receiver *link) bool { return isRequired(receiver) && lacksCertificate(receiver) })
-	sampled := p.sampleLinks(fanout, func(receiver *link) bool {
+	sampled := p.sampleLinks(fanout, nearFanout, func(receiver *link) bool {
 		return !p.isOwn(receiver.Origin) && !isRequired(receiver) && lacksCertificate(receiver)
 	})
 	p.sendFrame(append(sampled, required...), KindCertificate, current.certificate)
@@ -129,7 +131,7 @@ func (p *Pool) requestCertificate(current *round) (deadline time.Duration) {
 		if dueAt > p.getTime() {
 			return dueAt
 		}
-		asked := p.sampleLinks(requestFanout, func(receiver *link) bool { return !current.exchanges[receiver.Key].wasAsked })
+		asked := p.sampleLinks(requestFanout, 0, func(receiver *link) bool { return !current.exchanges[receiver.Key].wasAsked })
 		for _, key := range asked {
 			exchanged := current.exchanges[key]
 			exchanged.wasAsked = true

@@ -2,9 +2,11 @@ package grid
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -24,6 +26,8 @@ type link struct {
 	frameCount             int
 	hasSentSum, wasRefused bool
 	silentSlotCount        int
+	// isNear marks the third of the foreign links with the shortest round trips.
+	isNear bool
 	// These are the latest Attendance frames in each direction.
 	sentGroupIDs, receivedGroupIDs []uint64
 }
@@ -82,6 +86,22 @@ func (p *Pool) HandleLinkState(origin Origin, collectorPeriod uint64) {
 	}
 }
 
+// SetRoundTrips marks the near links (GRID-CERT-1). A link without a round trip is not near.
+func (p *Pool) SetRoundTrips(roundTrips map[types.EdKey]time.Duration) {
+	var foreignLinks []*link
+	for _, index := range p.options.Random.Perm(len(p.links)) {
+		current := p.links[index]
+		current.isNear = false
+		if _, isMeasured := roundTrips[current.Key]; isMeasured && !p.isOwn(current.Origin) {
+			foreignLinks = append(foreignLinks, current)
+		}
+	}
+	slices.SortStableFunc(foreignLinks, func(left, right *link) int { return cmp.Compare(roundTrips[left.Key], roundTrips[right.Key]) })
+	for _, near := range foreignLinks[:(len(foreignLinks)+2)/3] {
+		near.isNear = true
+	}
+}
+
 // HandleSignerAttached adds a signer as an origin.
 func (p *Pool) HandleSignerAttached(origin Origin, groupID uint64) {
 	p.signers = append(p.signers, attachedSigner{Origin: origin, groupID: groupID})
@@ -118,13 +138,18 @@ func (p *Pool) selectLinks(matches func(*link) bool) (keys []types.EdKey) {
 	return keys
 }
 
-func (p *Pool) sampleLinks(count int, matches func(*link) bool) (keys []types.EdKey) {
+// sampleLinks returns up to count random links that match. The first nearCount of them are near ones, as far as such links match.
+func (p *Pool) sampleLinks(count, nearCount int, matches func(*link) bool) (keys []types.EdKey) {
+	var others []types.EdKey
 	for _, index := range p.options.Random.Perm(len(p.links)) {
-		if len(keys) < count && matches(p.links[index]) {
-			keys = append(keys, p.links[index].Key)
+		current := p.links[index]
+		if isPreferred := current.isNear && len(keys) < nearCount; isPreferred && matches(current) {
+			keys = append(keys, current.Key)
+		} else if len(others) < count && matches(current) {
+			others = append(others, current.Key)
 		}
 	}
-	return keys
+	return append(keys, others[:min(len(others), count-len(keys))]...)
 }
 
 func (p *Pool) sendFrame(links []types.EdKey, kind uint8, message any) {

@@ -69,7 +69,7 @@ func (p *Pool) startPoll() {
 	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(timing.PollOffset)
 	current.committee = view.HeadState.Committee
 	isAsked := map[uint64]bool{p.options.Member: true}
-	p.sendFrame(p.sampleLinks(len(p.links), func(receiver *link) bool {
+	p.sendFrame(p.sampleLinks(len(p.links), 0, func(receiver *link) bool {
 		isNeeded := !isAsked[receiver.Member] && len(current.committee.ListMemberEntries(receiver.Member)) > 0
 		isAsked[receiver.Member] = true
 		return isNeeded

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
@@ -44,9 +43,9 @@ func (f *sumFixture) startSlot(slot uint64) (initial, second types.VoteData) {
 
 // signVotes returns the vote of member's group with the signature of signerID.
 func (f *sumFixture) signVotes(data types.VoteData, member, signerID uint64) types.PointCertificate {
-	signature, _ := bls.ParseSignature(f.SignCertificate(data, signerID).Commit.Signature)
 	certificate := f.SignCertificate(data, member)
-	return *(&term{commit: aggregate{certificate.Commit.Bits, signature}, plain: aggregate{bits: certificate.Plain.Bits}}).toPointCertificate(&data)
+	certificate.Commit.Signature = f.SignCertificate(data, signerID).Commit.Signature
+	return *encodeCertificatePoints(certificate)
 }
 
 func (f *sumFixture) receiveSum(kind uint8, data types.VoteData, member, signerID uint64) {

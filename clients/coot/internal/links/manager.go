@@ -335,6 +335,16 @@ func (m *Manager) CheckConnections() {
 	}
 }
 
+// ReadRoundTrips returns TCP's round trip for each link.
+func (m *Manager) ReadRoundTrips() map[types.EdKey]time.Duration {
+	connections := m.listConnections()
+	roundTrips := make(map[types.EdKey]time.Duration, len(connections))
+	for _, open := range connections {
+		roundTrips[open.Key] = open.ReadRoundTrip()
+	}
+	return roundTrips
+}
+
 // CloseAll closes every link.
 func (m *Manager) CloseAll(goodbye *types.Goodbye) {
 	for _, open := range m.listConnections() {

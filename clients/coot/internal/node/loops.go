@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 )
 
 func (n *node) startLoops() {
@@ -40,6 +41,8 @@ func (n *node) maintainConnections() time.Duration {
 		n.logger.Warn("cannot read the credential file", "error", err)
 	}
 	n.CheckConnections()
+	roundTrips := n.links.ReadRoundTrips()
+	n.core.votes.applyEvent(func(votes *grid.Pool) { votes.SetRoundTrips(roundTrips) })
 	n.dialer.Endpoint.RenewDuplicate(n.ctx)
 	n.logWarnings()
 	return clock.Never

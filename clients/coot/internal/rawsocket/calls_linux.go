@@ -24,6 +24,15 @@ func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
 	return callNonBlocking(unix.SYS_WRITE, descriptor, data)
 }
 
+// readRoundTrip returns the minimum, because the smoothed value of a quiet connection includes delayed acknowledgements.
+func readRoundTrip(descriptor uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
+}
+
 func setAcknowledgementTimeout(descriptor uintptr, timeout time.Duration) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }

@@ -15,5 +15,8 @@ func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
+// readRoundTrip needs Linux.
+func readRoundTrip(uintptr) time.Duration { return 0 }
+
 // setAcknowledgementTimeout needs Linux. Elsewhere, TCP keepalive and write timeouts close a dead link.
 func setAcknowledgementTimeout(uintptr, time.Duration) {}

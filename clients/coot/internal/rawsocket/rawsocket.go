@@ -82,6 +82,12 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 	_ = c.raw.Control(func(descriptor uintptr) { setAcknowledgementTimeout(descriptor, timeout) })
 }
 
+// ReadRoundTrip returns TCP's shortest recent round trip, or 0 if the kernel reports none.
+func (c *Conn) ReadRoundTrip() (roundTrip time.Duration) {
+	_ = c.raw.Control(func(descriptor uintptr) { roundTrip = readRoundTrip(descriptor) })
+	return roundTrip
+}
+
 // SetWriteBuffer replaces the kernel's automatic size of the send buffer.
 func (c *Conn) SetWriteBuffer(byteCount int) error {
 	return c.Conn.(*net.TCPConn).SetWriteBuffer(byteCount)

@@ -4,27 +4,42 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 )
 
-func TestOnlyTheHandshakeHasALimit(t *testing.T) {
+func connectPair(t *testing.T) (client net.Conn, server *Conn) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
 	client, dialErr := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-	server, acceptErr := Listener{listener}.Accept()
+	accepted, acceptErr := Listener{listener}.Accept()
 	if err := errors.Join(dialErr, acceptErr); err != nil {
 		t.Fatal(err)
 	}
-	defer server.Close()
+	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
+	return client, accepted.(*Conn)
+}
+
+func TestOpenConnectionHasARoundTrip(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("TCP_INFO needs Linux")
+	}
+	if _, server := connectPair(t); server.ReadRoundTrip() <= 0 {
+		t.Errorf("round_trip=%s, expected that of the TCP handshake", server.ReadRoundTrip())
+	}
+}
+
+func TestOnlyTheHandshakeHasALimit(t *testing.T) {
+	client, server := connectPair(t)
 	go func() {
 		_, _ = client.Write(make([]byte, 3*maxHandshakeBytes))
 		_ = client.Close()
 	}()
 	var handshake []byte
-	err = server.(*Conn).RunHandshake(func() (err error) {
+	err := server.RunHandshake(func() (err error) {
 		handshake, err = io.ReadAll(server)
 		return err
 	})
