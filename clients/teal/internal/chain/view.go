@@ -38,7 +38,8 @@ type View struct {
 	rootBeforeFinalizedSlot types.Root
 	failedRoots             []types.Root
 	failedDescendants       *lru.Cache[types.Root, types.Root]
-	finalizedCommittee      *committee.Committee
+	finalizedSchedule       *committee.Schedule
+	schedules               *lru.Cache[types.Root, *committee.Schedule]
 	committees              *lru.Cache[types.Root, *committee.Committee]
 }
 
@@ -46,16 +47,32 @@ type View struct {
 // what data would finalize (FC-SETS-1). It also knows the sets of blocks imported since the view was taken.
 func (v *View) FindVoters(data *types.VoteData) *committee.Committee {
 	voters, _ := v.committees.Get(data.SetsRoot)
-	for _, known := range []*committee.Committee{v.finalizedCommittee, v.HeadSchedule.Committee} {
+	for _, known := range []*committee.Committee{v.finalizedSchedule.Committee, v.HeadSchedule.Committee} {
 		if known.Root == data.SetsRoot {
 			voters = known
 		}
 	}
-	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) &&
+	if voters == nil || voters.IsRetiredBy(v.finalizedSchedule.Committee) &&
 		types.GetLater(data.GetBlockPosition(), data.Source.Position).IsAfter(v.GetFinalized().Header.Position) {
 		return nil
 	}
 	return voters
+}
+
+// FindSchedule returns the schedule after the block with root and position, or nil if that block is unknown or its
+// schedule would take a replay. It also knows the blocks imported since the view was taken.
+func (v *View) FindSchedule(root types.Root, position types.Position) *committee.Schedule {
+	schedule, _ := v.schedules.Peek(root)
+	switch root {
+	case v.GetHead().Root:
+		schedule = v.HeadSchedule
+	case v.GetFinalized().Root:
+		schedule = v.finalizedSchedule
+	}
+	if schedule == nil || schedule.GetPosition() != position {
+		return nil
+	}
+	return schedule
 }
 
 // IsHigherCertificate reports whether position is after both head.justified_slot and the highest certificate's.
@@ -69,7 +86,7 @@ func (c *Chain) GetView() *View {
 		Entries: slices.Clip(c.headChain), FinalizedHorizon: c.finality.Horizon, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Horizon.GetSlot()),
 		StateBytes: c.main.state.Measure() + c.shrunkBytes, Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core,
 		HeadSchedule: c.GetHeadSchedule(), HighestSlot: c.findHighestSlot(),
-		HighestCertificate: c.GetHighestCertificate(), finalizedCommittee: c.finalizedState.GetCommittee(), committees: c.committees,
+		HighestCertificate: c.GetHighestCertificate(), finalizedSchedule: c.FindSchedule(c.GetFinalized()), schedules: c.schedules, committees: c.committees,
 	}
 	view.FinalizedMembers, view.failedRoots, view.failedDescendants = c.finalizedState.Core.Members, c.listFailedRoots(), c.failures.descendants
 	view.rootBeforeFinalizedSlot = c.finalizedState.Core.RecentRoots[(c.GetFinalized().Header.GetSlot()-1)%types.RecentRootCount]

@@ -50,6 +50,17 @@ func New(sets types.Sets) *Committee {
 // GetActiveStake returns the stake of the active set, which is at most 2^60.
 func (c *Committee) GetActiveStake() uint64 { return c.activeTotal }
 
+// GetPendingStake returns the stake of the pending set, or 0 without one.
+func (c *Committee) GetPendingStake() uint64 { return c.pendingTotal }
+
+// GetGroupStakes returns a group's stake in each set, or 0 for a set that lacks it.
+func (c *Committee) GetGroupStakes(groupID uint64) (activeStake, pendingStake uint64) {
+	if index, found := c.FindIndex(groupID); found {
+		return c.activeStakes[index], c.pendingStakes[index]
+	}
+	return 0, 0
+}
+
 // GetMemberStake returns a member's stake in the active set.
 func (c *Committee) GetMemberStake(member uint64) uint64 { return c.memberStakes[member] }
 

@@ -65,7 +65,7 @@ func (s *Schedule) GetChildProposer(genesisRoot types.Root, parent *types.BlockH
 	case view == 0:
 		groupID = s.GetProposer(genesisRoot, slot).GroupID
 	default:
-		groupID = s.drawPresentEntry(genesisRoot, slot+view, 1).GroupID
+		groupID = s.GetBackup(genesisRoot, slot, view).GroupID
 	}
 	return groupID, &s.groups[groupID].PublicKey
 }
@@ -96,6 +96,14 @@ func (s *Schedule) drawEntry(seed [32]byte) *types.SetEntry {
 func (s *Schedule) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
 	return s.drawPresentEntry(genesisRoot, slot, types.MaxMissed)
 }
+
+// GetBackup returns the set entry that proposes a child which begins view, above 0, in slot (SET-7).
+func (s *Schedule) GetBackup(genesisRoot types.Root, slot, view uint64) *types.SetEntry {
+	return s.drawPresentEntry(genesisRoot, slot+view, 1)
+}
+
+// GetPosition returns the position of the block whose post-state this schedule describes.
+func (s *Schedule) GetPosition() types.Position { return s.position }
 
 // drawPresentEntry returns the first draw for slot that has missed fewer than missedLimit certificates.
 func (s *Schedule) drawPresentEntry(genesisRoot types.Root, slot uint64, missedLimit uint8) *types.SetEntry {

@@ -49,6 +49,11 @@ func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
 	return slices.Contains(v.listAccepted(TopicManifest, header), *header)
 }
 
+// IsGossiped reports whether the block with this header, or its manifest, was accepted from gossip or for it.
+func (v *Validator) IsGossiped(header *types.BlockHeader) bool {
+	return slices.Contains(v.listAccepted(TopicBlock, header), *header) || v.IsManifestAccepted(header)
+}
+
 // ValidatePushed validates a block as on TopicBlock, without counting it there (SEGMENT-PUSH-1).
 func (v *Validator) ValidatePushed(block *types.SignedBlock, nowMs int64) error {
 	const pushTopic = "push"

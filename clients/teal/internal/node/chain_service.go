@@ -102,6 +102,7 @@ func (c *ChainService) addCertificate(certificate *types.Certificate) {
 			n.ExitOnError(c.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
 			n.segmentLinks.fallback.noteCertificate(&certificate.Data, n.Network.GetDuration(1))
 			n.segments.noteCertificate(&certificate.Data)
+			n.echoes.noteCertificate()
 			c.noteMissedBlock(certificate.Data.BlockRoot, certificate.Data.GetBlockPosition())
 		}
 	})

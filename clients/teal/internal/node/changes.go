@@ -76,7 +76,7 @@ func (c *ChainService) publishChanges() {
 	c.reportFinality(old, current)
 	if hasNewHead {
 		n.segments.noteHead(current.GetHead())
-		n.segmentLinks.scheduleStatuses(current.GetHead())
+		n.echoes.noteHead(current.GetHead())
 		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
 		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
 		n.omissions.checkHead(current)

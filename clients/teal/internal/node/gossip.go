@@ -232,7 +232,7 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	}
 }
 
-// gossipBlock runs gossip validation and publication for a signer's block, and queues it if it is accepted (PART-PUBLISH-1).
+// gossipBlock runs gossip validation and publication for a signer's block or an echo, and queues it if it is accepted (PART-PUBLISH-1).
 func (g *GossipService) gossipBlock(block *types.SignedBlock) {
 	n := g.node
 	if block.Body.Transfers.Len() <= types.PartTransfers {

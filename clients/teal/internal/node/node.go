@@ -7,7 +7,7 @@
 //  1. the permits of TransferService, candidateService.verifyMutex, segmentLinkService.validationMutex and then
 //     GossipService.signatureMutex;
 //  2. ChainService: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
-//  3. links.Manager, then VoteService; readinessMutex; segmentStatusService;
+//  3. links.Manager, then VoteService; readinessMutex; segmentStatusService; pollService;
 //  4. signerService, roundTripService, segmentLinkService, p2p.Host and forward.Forwarder;
 //  5. locks under which no other service is called: the import queue, the stores, the address book,
 //     the credentials and each connection's queue.
@@ -130,6 +130,8 @@ type Node struct {
 	segments      *segmentService
 	segmentStatus *segmentStatusService
 	segmentLinks  *segmentLinkService
+	polls         *pollService
+	echoes        *echoService
 	clocks        *clockService
 	duplicates    *duplicateDetector
 	omissions     *omissionCounter

@@ -82,6 +82,7 @@ func newNode(parameters Parameters) *Node {
 	n.candidates = &candidateService{node: n, unverified: map[uint64]*unverifiedTransfers{}, counts: map[memberSlot]*forwardedCounts{}}
 	n.segments, n.segmentStatus, n.segmentLinks = &segmentService{node: n}, &segmentStatusService{node: n}, newSegmentLinkService(n)
 	n.omissions, n.duplicates = &omissionCounter{node: n}, &duplicateDetector{node: n}
+	n.polls, n.echoes = &pollService{node: n, attempts: map[backupSlot][]*keptAttempt{}}, &echoService{node: n}
 	n.clocks = &clockService{node: n, reports: map[*grid.Origin]clockReport{}}
 	n.proposals, n.previews, n.Metrics = &proposalService{node: n}, &previewService{node: n}, newMetrics(n)
 	return n

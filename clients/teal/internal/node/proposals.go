@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -130,8 +131,8 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64, is
 		}
 	}
 	maxCount := types.MaxTransfers
-	if isViewChange { // Its build must fit into the backup's turn (SEGMENT-BUILD-1).
-		draft, maxCount = n.previews.newDraft(slot), types.PartTransfers
+	if isViewChange { // It must be small enough to be pushed (SEGMENT-BUILD-1).
+		draft, maxCount = n.previews.newDraft(slot), gossip.MaxPushedTransfers
 	}
 	n.segments.limitExcess(draft, parent)
 	candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {

@@ -45,22 +45,6 @@ func (s *segmentLinkService) getCertificateTimeout() time.Duration {
 	return max(s.node.getSegmentInterval(), s.fallback.certificateDelay*3/2)
 }
 
-// scheduleStatuses announces a new head to all peers unless it gets a certificate in time. Its builder may have failed during
-// the push, and the other nodes must fetch it before a backup's turn (SEGMENT-STATUS-2). It requires the ChainService's lock.
-func (s *segmentLinkService) scheduleStatuses(head *chain.Entry) {
-	n := s.node
-	if head.Header.Position.GetNumber() <= 1 || !n.Chain.isReady() {
-		return
-	}
-	time.AfterFunc(s.getCertificateTimeout(), func() {
-		n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
-			if head == tree.GetHead() && head != tree.GetFinalized() && !tree.HasCertificate(head.GetVoteData()) {
-				n.Host.SendMissingStatuses()
-			}
-		})
-	})
-}
-
 // scheduleGossip gossips block unless it gets a certificate in time: a member may have missed the push.
 func (s *segmentLinkService) scheduleGossip(block *types.SignedBlock) {
 	n := s.node

@@ -72,6 +72,7 @@ func (s *scheduler) runSlots(ctx context.Context) {
 func (s *scheduler) startSlot(slot int64) {
 	s.Votes.handleEvent(grid.TimerExpired{})
 	s.segmentLinks.schedulePings(slot)
+	s.polls.expireAttempts()
 	s.duplicates.repeatProbe()
 	recovered, service := s.Links.StartSlot(), s.Chain
 	service.withLockAndPublish(func() {

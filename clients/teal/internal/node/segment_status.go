@@ -56,14 +56,6 @@ func (s *segmentStatusService) findImportingPosition(snapshot *Snapshot) types.P
 	return types.Position{}
 }
 
-// isImportingBetween reports whether importing_position is after start and before end (SEGMENT-BUILD-1).
-func (s *segmentStatusService) isImportingBetween(start, end types.Position) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	position := s.findImportingPosition(s.node.snapshot.Load())
-	return position.IsAfter(start) && position.IsBefore(end)
-}
-
 // sendChange sends the status to every signer if it has changed.
 func (s *segmentStatusService) sendChange() { s.sendStatus() }
 

@@ -206,9 +206,6 @@ func (s *segmentService) serveRequest(ctx context.Context, session *signerSessio
 		if linkDelay := s.getLinkDelay(); linkDelay > 0 {
 			return min(linkDelay, time.Until(deadline))
 		}
-		if request.Position.IsViewChange() && n.segmentStatus.isImportingBetween(parent.Header.Position, request.Position) {
-			return min(streamingBatchInterval, time.Until(deadline)) // An assembly that stops growing causes no change.
-		}
 		if session.admitRequest(wire.KindBuildRequest, slot) {
 			block = s.buildSegment(parent, request.Position)
 		}

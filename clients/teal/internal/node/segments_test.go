@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -312,11 +311,11 @@ func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 	})
 }
 
-func TestViewChangeWaitsForAnImportAndHasAtMostOnePart(t *testing.T) {
+func TestViewChangeIsBuiltDuringAnImportAndFitsAPush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 2000)
+		f := newStreamingFixture(t, 200_000)
 		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
-		f.submitTransfers(t, slices.Repeat([]uint64{0, 1, 3}, 400)...)
+		f.submitTransfers(t, slices.Repeat([]uint64{0, 1, 3}, gossip.MaxPushedTransfers/3+1)...)
 		other, position := f.builder.Fork(), types.NewSegmentPosition(1, 1, 1)
 		large := other.ExtendSlot(other.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{2}, types.PartTransfers+1)...))
 		f.imports.fetched = append(f.imports.fetched, large)
@@ -324,12 +323,8 @@ func TestViewChangeWaitsForAnImportAndHasAtMostOnePart(t *testing.T) {
 		backup.ExtendAt(position, state.Candidates{Certificates: backup.CertifyBlock()}, nil)
 		signer := f.attachGroup(t, backup.Block.Header.Proposer)
 		f.requestSegment(signer, position, 0)
-		time.Sleep(100 * time.Millisecond)
-		expectCount(t, "responses during the import", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
-		f.imports.finishImport(&f.imports.fetched, large)
-		time.Sleep(streamingBatchInterval)
 		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
-		expectCount(t, "transfers", expectCount(t, "proposals", responses[0].Proposals, 1)[0].Manifest.Block.Body.Results, types.PartTransfers)
+		expectCount(t, "transfers", expectCount(t, "proposals", responses[0].Proposals, 1)[0].Manifest.Block.Body.Results, gossip.MaxPushedTransfers)
 	})
 }
 
@@ -378,35 +373,6 @@ func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
 	checkStreaming(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, 65_537)...)), false)
 	f.clockSlot.Store(2)
 	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, nil), true)
-}
-
-// statusRecorder counts the calls of SendMissingStatuses.
-type statusRecorder struct {
-	idlePorts
-	count *atomic.Int64
-}
-
-func (r statusRecorder) SendMissingStatuses() { r.count.Add(1) }
-
-func TestHeadWithoutACertificateIsAnnouncedAfterAnInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, count := newStreamingFixture(t, 100), new(atomic.Int64)
-		f.Host = statusRecorder{count: count}
-		checkAfter := func(delay time.Duration, expected int64) {
-			t.Helper()
-			time.Sleep(delay)
-			synctest.Wait()
-			if count.Load() != expected {
-				t.Fatalf("announcement_count=%d, expected %d", count.Load(), expected)
-			}
-		}
-		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
-		f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
-		checkAfter(f.getSegmentInterval(), 0)
-		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
-		checkAfter(f.getSegmentInterval()-time.Millisecond, 0)
-		checkAfter(time.Millisecond, 1)
-	})
 }
 
 func TestAnnouncedSegmentOfTheHeadsSlotIsFetchedWithinHalfAnInterval(t *testing.T) {

@@ -93,6 +93,7 @@ func (s *signerSession) serveFrames() error {
 	n.Votes.handleEvent(grid.OriginOpened{Origin: s.origin})
 	defer n.Votes.handleEvent(grid.OriginClosed{Origin: s.origin})
 	defer n.clocks.removeOrigin(s.origin)
+	defer n.polls.removeOrigin(s.origin)
 	defer close(s.tasks)
 	defer func() { s.cancelRequest() }()
 	go func() {
@@ -117,6 +118,8 @@ func (s *signerSession) handleFrame(kind uint8, payload []byte) error {
 	switch kind {
 	case wire.KindVote:
 		return handleDecoded(payload, s.submitVote)
+	case wire.KindPoll, wire.KindAnswers:
+		return s.node.polls.receiveFrame(s.origin, kind, payload)
 	case wire.KindSignerStatus:
 		return handleDecoded(payload, s.receiveStatus)
 	case wire.KindSignerClock:

@@ -149,6 +149,7 @@ func (v *VoteService) OpenLink(origin *grid.Origin) {
 func (v *VoteService) CloseLink(origin *grid.Origin) {
 	v.node.segmentLinks.closeLink(origin)
 	v.node.clocks.removeOrigin(origin)
+	v.node.polls.removeOrigin(origin)
 	v.handleEvent(grid.OriginClosed{Origin: origin})
 }
 
@@ -156,6 +157,10 @@ func (v *VoteService) CloseLink(origin *grid.Origin) {
 func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload []byte) {
 	if kind >= wire.KindPushedSegment && kind <= wire.KindPingAnswer {
 		v.node.segmentLinks.handleFrame(origin, kind, payload)
+		return
+	}
+	if wire.IsPollKind(kind) {
+		v.node.polls.receiveLinkFrame(origin, kind, payload)
 		return
 	}
 	if kind == wire.KindGroupClocks {

@@ -11,6 +11,8 @@ const (
 	SegmentBase = 1 << 39
 	// MaxSegments is the highest segment limit.
 	MaxSegments = 31
+	// MaxView is the view of a slot's last backup.
+	MaxView = 3
 
 	ordersPerView = 32
 	ordersPerSlot = 4 * ordersPerView
@@ -30,7 +32,7 @@ func NewSegmentPosition(slot, view, number uint64) Position {
 }
 
 // GetLastPosition returns the highest position within slot.
-func GetLastPosition(slot uint64) Position { return NewSegmentPosition(slot, 3, MaxSegments) }
+func GetLastPosition(slot uint64) Position { return NewSegmentPosition(slot, MaxView, MaxSegments) }
 
 // GetMaxPosition returns a position that follows every block.
 func GetMaxPosition() Position { return Position{math.MaxInt64} }

@@ -38,6 +38,7 @@ var containers = func() map[string]reflect.Type {
 		types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.SignerStatus{},
 		wire.Time{},
 		wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
+		wire.BlockID{}, wire.Attempt{}, wire.Poll{}, wire.Answer{}, wire.Answers{}, wire.WeightedAnswer{}, wire.Tally{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

@@ -54,7 +54,7 @@ func GetDirectLimit(kind uint8) int {
 // CheckUnknownKind returns nil for a kind that DIRECT-2 skips, and a rejection for one that belongs to
 // another kind of direct connection.
 func CheckUnknownKind(kind uint8) error {
-	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindReachability
+	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindTally
 	if isKnown {
 		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)
 	}
@@ -140,5 +140,8 @@ func ReadPayload(reader io.Reader, buffer []byte) error {
 
 // IsLinkKind reports whether a link carries frames of kind.
 func IsLinkKind(kind uint8) bool {
-	return kind >= KindLinkState && kind <= KindAttendance || kind >= KindPushedSegment && kind <= KindGroupClocks
+	return kind >= KindLinkState && kind <= KindAttendance || kind >= KindPushedSegment && kind <= KindGroupClocks || IsPollKind(kind)
 }
+
+// IsPollKind reports whether kind is one of the frames of polls.md that a node receives.
+func IsPollKind(kind uint8) bool { return kind == KindPoll || kind == KindAnswers }

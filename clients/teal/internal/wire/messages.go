@@ -58,6 +58,9 @@ const (
 	KindSignerClock         = 50
 	KindClockSurvey         = 51
 	KindReachability        = 52
+	KindPoll                = 53
+	KindAnswers             = 54
+	KindTally               = 55
 )
 
 // Frame kinds of a request.
