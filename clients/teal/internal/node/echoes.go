@@ -48,8 +48,9 @@ func (e *echoService) gossipIfPolled() {
 
 func (e *echoService) needsEcho(head *chain.Entry) bool {
 	service, tree := e.node.Chain, e.node.Chain.chain
-	return head == tree.GetHead() && head.Header.Position.GetNumber() > 1 && int64(head.Header.GetSlot()) >= e.node.GetClockSlot()-1 &&
-		service.isReady() && head != tree.GetFinalized() && !tree.HasCertificate(head.GetVoteData()) && !service.validator.IsGossiped(&head.Header)
+	isRecentSegment := e.node.GetSegmentLimit() > 1 && head.Header.Position.IsSegment() && int64(head.Header.GetSlot()) >= e.node.GetClockSlot()-1
+	return isRecentSegment && head == tree.GetHead() && service.isReady() &&
+		head != tree.GetFinalized() && !tree.HasCertificate(head.GetVoteData()) && !service.validator.IsGossiped(&head.Header)
 }
 
 func (e *echoService) gossipHead(head *chain.Entry) {

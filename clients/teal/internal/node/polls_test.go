@@ -220,10 +220,11 @@ func TestUncertifiedHeadIsGossipedAfterAnIntervalOrAPoll(t *testing.T) {
 		name                                  string
 		transferCount                         int
 		isPolledBefore, isPolledAfter         bool
-		isCertified, isGossiped               bool
+		isInitial, isCertified, isGossiped    bool
 		expectedAtOnce, expectedAfterInterval int64
 	}{
 		{name: "no certificate", expectedAfterInterval: 1},
+		{name: "initial segment", isInitial: true, expectedAfterInterval: 1},
 		{name: "manifest", transferCount: types.PartTransfers + 1, expectedAfterInterval: 1},
 		{name: "poll before the import", isPolledBefore: true, expectedAtOnce: 1, expectedAfterInterval: 1},
 		{name: "poll after the import", isPolledAfter: true, expectedAtOnce: 1, expectedAfterInterval: 1},
@@ -232,6 +233,7 @@ func TestUncertifiedHeadIsGossipedAfterAnIntervalOrAPoll(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, count := newPollFixture(t), new(atomic.Int64)
+			f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
 			f.Host = gossipRecorder{count: count}
 			expectAfter := func(delay time.Duration, expected int64) {
 				t.Helper()
@@ -244,7 +246,13 @@ func TestUncertifiedHeadIsGossipedAfterAnIntervalOrAPoll(t *testing.T) {
 			if test.isPolledBefore {
 				f.deliverFrame(f.foreignOrigin, wire.KindPoll, &wire.Poll{Attempt: f.attempt})
 			}
-			block := f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, test.transferCount)...))
+			position := f.attempt.Parent.Position.GetSuccessor()
+			if test.isInitial {
+				f.clockSlot.Store(2)
+				position = types.NewSegmentPosition(2, 0, 1)
+			}
+			transfers := f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, test.transferCount)...)
+			block := f.builder.ExtendAt(position, state.Candidates{Certificates: f.builder.CertifyBlock()}, transfers)
 			f.deliverFrame(f.foreignOrigin, wire.KindPushedSegment, block)
 			if test.isCertified {
 				f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
