@@ -48,6 +48,7 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 	if isNewSlot {
 		t.policy.dropExpired(now)
 		t.replaceSilentLink()
+		t.readRoundTrips()
 	}
 	linkedKeys := map[uint64][]types.EdKey{}
 	for key, l := range t.links {
@@ -82,6 +83,17 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 		c.Links.SetStarting(false)
 	}
 	t.announceIfChanged(linkedKeys[c.Member], linkedMemberCount, clockSlot)
+}
+
+// readRoundTrips gives the grid the kernel's round trip of each foreign link (GRID-CERT-1). The caller holds t.mutex.
+func (t *LinkTable) readRoundTrips() {
+	roundTrips := make(map[types.EdKey]time.Duration, len(t.links))
+	for key, l := range t.links {
+		if l.member != t.server.Identity.Member {
+			roundTrips[key] = l.connections[len(l.connections)-1].socket.ReadRoundTrip()
+		}
+	}
+	t.server.Core.Votes.AccessPool(func(pool *grid.Pool) { pool.SetRoundTrips(roundTrips) })
 }
 
 // listDialableEntries limits the unconfirmed own entries, all of which would otherwise be dialled on another member's report.

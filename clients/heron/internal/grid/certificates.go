@@ -1,6 +1,8 @@
 package grid
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
@@ -11,6 +13,8 @@ import (
 // The number of links that get a certificate or a request (GRID-CERT-1, GRID-CERT-2).
 const (
 	foreignFanout = 3
+	// nearFanout of those are near links, so that a certificate spreads within a site before it has crossed to another.
+	nearFanout = 2
 	// A node with fewer than minOwnLinks own links doubles foreignFanout, since few others spread it for its member.
 	minOwnLinks   = 2
 	requestFanout = 2
@@ -76,7 +80,9 @@ func (p *Pool) acceptCertificate(r *round, certificate *term, isFromOwnLink bool
 	if len(p.listLinks(func(l *link) bool { return p.isOwn(l.Origin) })) < minOwnLinks {
 		fanout *= 2
 	}
-	p.sendCertificate(r, p.sampleLinks(fanout, func(l *link) bool { return !p.isOwn(l.Origin) && lacksIt(l) }))
+	near := p.sampleLinks(nearFanout, func(l *link) bool { return l.isNear && lacksIt(l) })
+	others := p.sampleLinks(fanout-len(near), func(l *link) bool { return !p.isOwn(l.Origin) && lacksIt(l) && !slices.Contains(near, l) })
+	p.sendCertificate(r, append(near, others...))
 
 	if !r.data.IsFinalize() && p.Chain.GetHead().State.GetParameters().GetVersion(r.blockSlot).HasBlockProofs() {
 		p.expectCertificate(new(types.NewFinalizeData(r.data.Position, r.data.BlockRoot, r.data.SetsRoot)))

@@ -1,9 +1,11 @@
 package grid
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/digest"
@@ -25,6 +27,8 @@ type link struct {
 	Origin
 	collectorPeriod  uint64
 	frames, refusals bounded.SlotCounter
+	// isNear is set for the third of the foreign links with the shortest round trips (GRID-CERT-1).
+	isNear bool
 	// draw is the link's value of drawCollector for the block slot before drawEndSlot.
 	draw, drawEndSlot uint64
 	// lastSumSlot is the latest block slot of a sum from the link, or else the slot in which it opened.
@@ -76,6 +80,20 @@ func (p *Pool) SetCollectorPeriod(period uint64) { p.collectorPeriod = period }
 func (p *Pool) SetLinkPeriod(key types.EdKey, period uint64) {
 	if l := p.linksByKey[key]; l != nil {
 		l.collectorPeriod = period
+	}
+}
+
+// SetRoundTrips determines the near links. A link without an entry in roundTrips is not near.
+func (p *Pool) SetRoundTrips(roundTrips map[types.EdKey]time.Duration) {
+	foreign := p.listLinks(func(l *link) bool { return !p.isOwn(l.Origin) })
+	nearCount := (len(foreign) + 2) / 3
+	for _, l := range foreign {
+		l.isNear = false
+	}
+	measured := slices.DeleteFunc(foreign, func(l *link) bool { return roundTrips[l.Key] == 0 })
+	slices.SortStableFunc(measured, func(a, b *link) int { return cmp.Compare(roundTrips[a.Key], roundTrips[b.Key]) })
+	for _, l := range measured[:min(nearCount, len(measured))] {
+		l.isNear = true
 	}
 }
 

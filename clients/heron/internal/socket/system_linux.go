@@ -19,3 +19,18 @@ func setUserTimeout(connection *net.TCPConn, timeout time.Duration) error {
 	})
 	return errors.Join(controlErr, err)
 }
+
+// ReadRoundTrip returns the least round trip that the kernel has seen recently, or 0 if it has none. The
+// smoothed one would include the other side's delayed acknowledgements.
+func (c *QueuedConn) ReadRoundTrip() (roundTrip time.Duration) {
+	raw, err := c.tcp.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
+}

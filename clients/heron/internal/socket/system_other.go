@@ -15,3 +15,6 @@ func writeAvailable(net.Conn, []byte) (int, error) { return 0, nil }
 
 // setUserTimeout leaves unacknowledged data to the system's own timeout.
 func setUserTimeout(*net.TCPConn, time.Duration) error { return nil }
+
+// ReadRoundTrip has a result only on Linux.
+func (*QueuedConn) ReadRoundTrip() time.Duration { return 0 }
