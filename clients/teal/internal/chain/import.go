@@ -48,8 +48,14 @@ func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 	return c.saveHeadState()
 }
 
-// maxStreamedTransfers is the most transfers of a segment that is not large.
-const maxStreamedTransfers = 65_536
+// getLargeThreshold returns the most transfers of a segment that is not large (SEGMENT-BULK-1). An initial segment has its
+// slot's backlog, and streaming resumes only if that gets children.
+func getLargeThreshold(position types.Position) int {
+	if position.IsInitial() {
+		return 196_608
+	}
+	return 65_536
+}
 
 func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64) error {
 	// The signature comes before any replay, unless the parent's schedule was dropped.
@@ -75,7 +81,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, postState.Core.GetVersion()}, c.Verifier.GetSlotAt(nowMs))
 	c.schedules.Add(root, postState.GetSchedule(&c.Verifier.Config))
 	entry.IsSlotFull = postState.Core.GetTransferRoom(&c.Verifier.Config, block.Header.GetSlot()) <= 0
-	entry.IsLarge = block.Body.Transfers.Len() > maxStreamedTransfers
+	entry.IsLarge = block.Body.Transfers.Len() > getLargeThreshold(block.Header.Position)
 	working.entry = entry
 	c.committees.Add(voters.Root, voters)
 	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())

@@ -360,7 +360,7 @@ func TestExcessIsBoundedOnAParentWithoutACertificate(t *testing.T) {
 }
 
 func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
-	f := newStreamingFixture(t, 100_000)
+	f := newStreamingFixture(t, 250_000)
 	checkStreaming := func(block *types.SignedBlock, expected bool) {
 		t.Helper()
 		testchain.Check(t, f.Chain.ImportFetched(block))
@@ -370,9 +370,12 @@ func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
 			}
 		})
 	}
-	checkStreaming(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, 65_537)...)), false)
+	signTransfers := func() types.Transfers {
+		return f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, 65_537)...)
+	}
+	checkStreaming(f.builder.ExtendSlot(signTransfers()), false)
 	f.clockSlot.Store(2)
-	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, nil), true)
+	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyBlock()}, signTransfers()), true)
 }
 
 func TestAnnouncedSegmentOfTheHeadsSlotIsFetchedWithinHalfAnInterval(t *testing.T) {
