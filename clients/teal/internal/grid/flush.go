@@ -96,7 +96,7 @@ func (p *Pool) getFlushTime(current *round) time.Time {
 		return time.Time{}
 	}
 	present, total := sumWeights(current.ownVotes), current.voters.GetMemberWeight(p.Self.Member)
-	if present == total || len(current.ownVotes) >= p.GetVoteLimit() || current.flushCount == 0 && p.hasExpectedVotes(current) {
+	if present == total || len(current.ownVotes) >= p.GetVoteLimit() || !current.hasFlushedExpected && p.hasExpectedVotes(current) {
 		return p.now.Monotonic
 	}
 	ratio := min(float64(total-present)/float64(present), maxMissingRatio)
@@ -109,7 +109,11 @@ func (p *Pool) getFlushTime(current *round) time.Time {
 	var weight uint64
 	for _, counted := range current.ownVotes {
 		weight += counted.weight
-		if 4*weight >= 3*total {
+		switch {
+		case 4*weight < 3*total:
+		case p.canFlushUnverified(current): // A further flush costs no pairing.
+			return p.now.Monotonic
+		default:
 			return getEarlier(flushTime, counted.arrivedAt.Add(p.tick))
 		}
 	}
@@ -146,7 +150,7 @@ func (p *Pool) flushRound(current *round) {
 		current.firstFlushAt, current.requestsFrom, current.requestCount = p.now.Monotonic, p.now.Monotonic, 0
 	}
 	current.flushCount++
-	current.lastFlushAt = p.now.Monotonic
+	current.lastFlushAt, current.hasFlushedExpected = p.now.Monotonic, p.hasExpectedVotes(current)
 }
 
 // sendSum sends a verified claim, unless it is nil.

@@ -24,10 +24,13 @@ type fixture struct {
 	own, foreign *Origin
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB, edits ...func(*types.Genesis)) *fixture {
 	builder := testchain.New(t, 1, 1, 1, testchain.UseVersion2, func(genesis *types.Genesis) {
 		genesis.Config.IsDevelopment, genesis.Config.SlotDurationMs = false, 6000
 		genesis.Groups[1].Member, genesis.Groups[2].Member, genesis.Validators[3].Stake = 0, 0, 3
+		for _, edit := range edits {
+			edit(genesis)
+		}
 	})
 	builder.Extend(1, state.Candidates{}, nil)
 	f := &fixture{t: t, builder: builder, data: builder.SignVote(0, true).Vote.Data, clock: time.UnixMilli(builder.Verifier.GetSlotStartMs(1))}

@@ -50,6 +50,8 @@ type round struct {
 	hasUnflushedVotes, isRepaired         bool
 	hasSentUnverified, needsVerifiedFlush bool
 	firstFlushAt, lastFlushAt             time.Time
+	// hasFlushedExpected is true if the last flush had every expected group.
+	hasFlushedExpected bool
 
 	claims                []*claim // In the order of arrival.
 	hasNewClaim, isPolled bool

@@ -16,10 +16,13 @@ const (
 // unverifiedSum is the body of frame 29: a sum that its sender has not verified.
 type unverifiedSum wire.MemberSum
 
+func (p *Pool) canFlushUnverified(current *round) bool {
+	return !current.data.GetBlockPosition().IsInitial() && p.getClockSlot() >= p.cautionEndSlot && p.chain.HasBlock != nil && p.chain.HasBlock(&current.data)
+}
+
 // flushUnverified sends the sum of the counted votes as frame 29. It reports false if the sum must be verified.
 func (p *Pool) flushUnverified(current *round, targets []*Origin) bool {
-	if current.data.GetBlockPosition().IsInitial() || p.getClockSlot() < p.cautionEndSlot ||
-		current.ownSum != nil || p.chain.HasBlock == nil || !p.chain.HasBlock(&current.data) {
+	if current.ownSum != nil || !p.canFlushUnverified(current) {
 		return false
 	}
 	sum := current.addClaims(current.ownVotes)

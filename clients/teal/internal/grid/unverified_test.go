@@ -96,3 +96,24 @@ func TestInvalidOwnVoteIsFoundWhenTheTotalFails(t *testing.T) {
 	f.submitVote(0, f.getSegmentData(3), true)
 	f.expectFrames(f.submitVote(1, f.getSegmentData(3), true), f.foreign, wire.KindMemberSum)
 }
+
+func TestThreeQuartersFlushAtOnceOnlyIfTheSumGoesUnverified(t *testing.T) {
+	f := newFixture(t, func(genesis *types.Genesis) { genesis.Validators[0].Stake, genesis.Validators[3].Stake = 6, 8 })
+	f.expectFrames(f.submitVote(0, f.getSegmentData(1), true), f.foreign)
+	f.submitOwnVotes(f.getSegmentData(1))
+	data := f.getSegmentData(2)
+	f.expectFrames(f.submitVote(0, data, true), f.foreign, wire.KindUnverifiedSum)
+	f.expectFrames(f.submitVote(1, data, true), f.foreign)
+	f.expectFrames(f.submitVote(2, data, true), f.foreign, wire.KindUnverifiedSum)
+}
+
+func TestLastExpectedGroupCausesAFurtherFlush(t *testing.T) {
+	f := newFixture(t, func(genesis *types.Genesis) { genesis.Validators[0].Stake, genesis.Validators[3].Stake = 6, 8 })
+	for _, data := range []types.VoteData{f.getSegmentData(1), f.getSegmentData(2)} {
+		f.submitVote(0, data, true)
+	}
+	f.submitVote(1, f.getSegmentData(2), true)
+	data := f.getSegmentData(3)
+	f.expectFrames(f.submitVote(0, data, true), f.foreign, wire.KindUnverifiedSum)
+	f.expectFrames(f.submitVote(1, data, true), f.foreign, wire.KindUnverifiedSum)
+}
