@@ -75,6 +75,9 @@ func (c *Connection) SetAcknowledgeTimeout(timeout time.Duration) error {
 	return errors.Join(c.socket.SetKeepAliveConfig(keepAlive), setUserTimeout(c.socket, timeout))
 }
 
+// GetRoundTrip returns the kernel's smoothed round-trip time, or 0 if it reports none.
+func (c *Connection) GetRoundTrip() time.Duration { return readRoundTrip(c.socket) }
+
 // ReadFrame reads one frame and turns a Goodbye into a *ReceivedGoodbye error.
 func (c *Connection) ReadFrame() (kind uint8, payload []byte, err error) {
 	kind, size, err := c.ReadFrameHeader()

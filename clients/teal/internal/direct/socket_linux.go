@@ -20,3 +20,14 @@ func setUserTimeout(socket *net.TCPConn, timeout time.Duration) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+func readRoundTrip(socket *net.TCPConn) (roundTrip time.Duration) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				roundTrip = time.Duration(info.Rtt) * time.Microsecond
+			}
+		})
+	}
+	return roundTrip
+}

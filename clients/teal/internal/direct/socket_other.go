@@ -9,3 +9,6 @@ import (
 
 // setUserTimeout does nothing: without Linux's option, keepalives and the kernel's retransmission limit apply.
 func setUserTimeout(*net.TCPConn, time.Duration) error { return nil }
+
+// readRoundTrip reports no estimate, so certificates go to random links.
+func readRoundTrip(*net.TCPConn) time.Duration { return 0 }

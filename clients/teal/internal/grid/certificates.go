@@ -1,6 +1,9 @@
 package grid
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -19,8 +22,10 @@ const (
 const (
 	// A certificate goes to this many random foreign links, or twice as many from a nearly alone node.
 	certificateFanout = 3
-	minOwnLinks       = 2
-	linksPerRequest   = 2
+	// nearFanout of them are near links.
+	nearFanout      = 2
+	minOwnLinks     = 2
+	linksPerRequest = 2
 	// maxImportAgeSlots is the age up to which an import starts certificate requests.
 	maxImportAgeSlots = 4
 )
@@ -84,7 +89,27 @@ func (p *Pool) selectCertificateTargets(current *round, origin *Origin) []*Origi
 		fanout *= 2
 	}
 	required := p.selectLinks(func(link *Origin) bool { return isRequired(link) && lacksCertificate(link) })
-	return append(required, p.sampleLinks(fanout, func(link *Origin) bool { return p.isForeign(link) && !isRequired(link) && lacksCertificate(link) })...)
+	isOptional := func(link *Origin) bool { return p.isForeign(link) && !isRequired(link) && lacksCertificate(link) }
+	p.rankLinks()
+	near := p.sampleLinks(nearFanout, func(link *Origin) bool { return link.isNear && isOptional(link) })
+	return slices.Concat(required, near, p.sampleLinks(fanout-len(near), func(link *Origin) bool { return isOptional(link) && !slices.Contains(near, link) }))
+}
+
+// rankLinks marks the near links, once in a slot.
+func (p *Pool) rankLinks() {
+	if p.hasRankedLinks || p.GetRoundTrip == nil {
+		return
+	}
+	p.hasRankedLinks = true
+	foreign := p.selectLinks(p.isForeign)
+	roundTrips := make(map[*Origin]time.Duration, len(foreign))
+	for _, link := range foreign {
+		roundTrips[link] = cmp.Or(p.GetRoundTrip(link), math.MaxInt64)
+	}
+	slices.SortStableFunc(foreign, func(a, b *Origin) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+	for index, link := range foreign {
+		link.isNear = 3*index < len(foreign) && roundTrips[link] < math.MaxInt64
+	}
 }
 
 func (p *Pool) sendCertificate(current *round, targets ...*Origin) {

@@ -35,6 +35,7 @@ type Origin struct {
 	isClosed, isWithdrawn, hasValidVote bool
 	frameCount                          int  // In the current slot.
 	hasSentSum, hasRefusal              bool // In the current slot.
+	isNear                              bool // Among the third of the foreign links with the shortest round trips.
 	silentSlotCount                     int
 	sentGroupIDs, receivedGroupIDs      []uint64 // Of the latest Attendance frames.
 }

@@ -22,6 +22,8 @@ type Parameters struct {
 	Random   *rand.Rand
 	// GetVoteLimit returns how many own votes a round counts. Only fault injection lowers it.
 	GetVoteLimit func() int
+	// GetRoundTrip returns the transport's estimate for a link, or 0 without one. It must not block, and may be nil.
+	GetRoundTrip func(link *Origin) time.Duration
 }
 
 // task is work that is due later, unless it becomes obsolete first.
@@ -49,6 +51,9 @@ type Pool struct {
 	// timedRounds has the rounds with a deadline, so that an event does not visit the others.
 	timedRounds []*round
 	votes       map[groupPosition][]*vote
+
+	// hasRankedLinks tells whether Origin.isNear was set in the current slot.
+	hasRankedLinks bool
 
 	period        uint64
 	listedKeys    map[types.EdKey]bool
@@ -153,6 +158,7 @@ func (e ChainChanged) applyTo(p *Pool) {
 func (SlotStarted) applyTo(p *Pool) {
 	p.dropRounds(func(current *round) bool { return p.isExpired(current.data) || p.isDue(current.dropTime) })
 	maps.DeleteFunc(p.votes, func(key groupPosition, _ []*vote) bool { return p.isTooOld(types.VoteData{Position: key.position}) })
+	p.hasRankedLinks = false
 	p.reportSilentLinks()
 	p.announceLinkState()
 	p.announceAttendance()

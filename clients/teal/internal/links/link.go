@@ -29,6 +29,9 @@ type link struct {
 // IsSelected reports whether GRID-LINK-1 selects the link's node.
 func (l *link) IsSelected() bool { return l.isSelected.Load() }
 
+// GetRoundTrip is that of direct.Connection.
+func (l *link) GetRoundTrip() time.Duration { return l.newest.Load().GetRoundTrip() }
+
 // SendFrame implements grid.Endpoint.
 func (l *link) SendFrame(frame []byte) { l.newest.Load().SendFrame(frame) }
 

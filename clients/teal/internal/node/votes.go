@@ -31,10 +31,18 @@ func newVoteService(n *Node) *VoteService {
 	v := &VoteService{node: n, slot: n.GetClockSlot()}
 	v.pool = grid.NewPool(grid.Parameters{
 		Verifier: n.verifier, Self: n.GetHello().ToPeerEntry(n.Key), Random: rand.New(rand.NewPCG(n.Seed, 0)), GetVoteLimit: n.Faults.GetVoteLimit,
+		GetRoundTrip: getLinkRoundTrip,
 	})
 	v.timer = time.AfterFunc(math.MaxInt64, func() { v.handleEvent(grid.TimerExpired{}) })
 	v.pool.Handle(describeChain(n.snapshot.Load()), grid.Instant{})
 	return v
+}
+
+func getLinkRoundTrip(link *grid.Origin) time.Duration {
+	if socket, isSocket := link.Endpoint.(interface{ GetRoundTrip() time.Duration }); isSocket {
+		return socket.GetRoundTrip()
+	}
+	return 0
 }
 
 func describeChain(snapshot *Snapshot) grid.ChainChanged {
