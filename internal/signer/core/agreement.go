@@ -139,3 +139,23 @@ func (c *Core) updateAgreement(usable []*connection) {
 		}
 	}
 }
+
+// findAgreedOffer returns the preferred one of the agreed offers that are eligible, with the nodes that agree on it, or nil.
+func (c *Core) findAgreedOffer(isEligible func(*direct.Offer) bool, isPreferred func(header, other *types.BlockHeader) bool) (best *direct.Offer, bestWitnesses []*connection) {
+	usable := c.listUsableConnections()
+	for _, conn := range usable {
+		for _, reported := range conn.reports {
+			offer := reported.offer
+			if offer == nil || !isEligible(offer) || best != nil && !isPreferred(&offer.Header, &best.Header) {
+				continue
+			}
+			witnesses := filterConnections(usable, func(other *connection) bool { return other.findOffer(&offer.Data) != nil })
+			if c.hasRequiredClients(witnesses) {
+				best, bestWitnesses = offer, witnesses
+			}
+		}
+	}
+	return best, bestWitnesses
+}
+
+func isRankedHigher(header, other *types.BlockHeader) bool { return header.Outranks(*other) }

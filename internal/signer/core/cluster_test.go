@@ -33,6 +33,10 @@ type cluster struct {
 
 	// getBlockDelayMs and getCertificateDelayMs return the extra time until a signer's nodes have it.
 	getBlockDelayMs, getCertificateDelayMs func(signer int, block *signertest.Block) int64
+	// getFrameDelayMs returns the extra time that a poll, selection or answer takes between two signers.
+	getFrameDelayMs func(sender, recipient int) int64
+	// backups has the signer of each attempt.
+	backups map[types.Attempt]int
 }
 
 type clusterEvent struct {
@@ -61,7 +65,8 @@ func newCluster(t *testing.T) *cluster {
 	t.Parallel()
 	getNoDelayMs := func(int, *signertest.Block) int64 { return 0 }
 	c := &cluster{t: t, blocks: map[types.Root]*signertest.Block{}, isPublished: map[types.Root]bool{}, voters: map[types.VoteData][]int{},
-		getBlockDelayMs: getNoDelayMs, getCertificateDelayMs: getNoDelayMs}
+		getBlockDelayMs: getNoDelayMs, getCertificateDelayMs: getNoDelayMs,
+		getFrameDelayMs: func(int, int) int64 { return 0 }, backups: map[types.Attempt]int{}}
 	for index := range uint64(clusterSignerCount) {
 		h := prepareStreaming(newVotingHarness(t, 3, 3), testRoundMs, streamingSlot+index)
 		h.advanceTo(streamingSlot, -2*signatureMarginMs)
@@ -131,6 +136,17 @@ func (c *cluster) handleMessage(signer, node int, message direct.Message) {
 		c.publishBlock(c.blocks[message.Header.Root()])
 	case *direct.SubmitVote:
 		c.countVote(signer, message.Vote.Vote.Data)
+	case *direct.Poll:
+		c.backups[message.Attempt] = signer
+		for index, recipient := range c.signers {
+			c.schedule(testRoundMs+c.getFrameDelayMs(signer, index), func() { recipient.sendMessage(node, message) })
+		}
+	case *direct.Answers:
+		// All signers of the harness have group 0.
+		weighted, backup := types.WeightedAnswer{Answer: message.Answers[0], ActiveStake: 1}, c.backups[message.Attempt]
+		weighted.Answer.GroupID = uint64(signer)
+		tally := &direct.Tally{Attempt: message.Attempt, ActiveTotal: clusterSignerCount, Answers: []types.WeightedAnswer{weighted}}
+		c.schedule(testRoundMs+c.getFrameDelayMs(signer, backup), func() { c.signers[backup].sendMessage(node, tally) })
 	}
 }
 

@@ -93,17 +93,16 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	if len(c.listUsableConnections()) == 0 {
 		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
 	}
-	if isViewChange(p.plan.position) {
-		if _, turnMs := c.computeViewTimes(p.plan.position); !c.hasReached(turnMs) {
-			return
-		}
+	if isViewChange(p.plan.position) && !c.maySignViewChange(p) {
+		return
 	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header
 	if !p.isInitial() && c.now.MonotonicMs >= c.getSignatureDeadlineMs(header.Position) {
 		return // The next slot's builder would probably leave it out.
 	}
-	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
+	block := protection.BlockID{Position: header.Position, Root: p.root}
+	isAllowed := c.protection.RecordBlock(block, header.ParentRoot)
 	if !isAllowed {
 		return
 	}
@@ -113,6 +112,9 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	c.logger.Info("signed block", "slot", p.slot, "view", header.Position.GetView(),
 		"number", header.Position.GetNumber(), "root", p.root, "transfers", signed.Manifest.TransferCount,
 		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
+	if isViewChange(header.Position) {
+		c.selectSegment(block)
+	}
 	isDiverted := c.divertBlock(signed, p.holders)
 	if !isDiverted {
 		c.publishBlock(signed, p.holders)

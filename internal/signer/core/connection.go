@@ -177,6 +177,10 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 		return c.handleObservedVote(conn, (*types.PointVote)(message))
 	case *direct.SegmentStatus:
 		return c.handleSegmentStatus(conn, message)
+	case *direct.Poll:
+		c.handlePoll(conn, message)
+	case *direct.Tally:
+		c.handleTally(conn, message)
 	case *direct.Certified:
 		return conn.addCertified(message)
 	default:

@@ -1,5 +1,5 @@
-// Package core is the signer's decision logic (spec/signer.md, spec/segments.md). It performs no I/O, starts no
-// goroutine and reads no clock, so that the program and a simulator drive the same code.
+// Package core is the signer's decision logic (spec/signer.md, spec/segments.md, spec/polls.md). It performs no I/O,
+// starts no goroutine and reads no clock, so that the program and a simulator drive the same code.
 //
 // The caller passes each event to a Handle method, and executes the returned actions in order.
 // It calls HandleTimer once after New, and again whenever GetWakeTimeMs is reached. A Core is not
@@ -83,6 +83,10 @@ type Core struct {
 	proposal          *proposal // the proposal in progress, or nil
 	lastProposalSlot  uint64    // the slot of the latest proposal that was started
 	publication       publication
+
+	attempts []*attempt    // in ascending order
+	promise  types.Attempt // the latest that the signer has answered
+	ownPoll  ownPoll
 
 	handover handover
 
@@ -180,6 +184,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	c.applyFence(usable)
 	c.castVotes()
 	c.advanceProposal()
+	c.advancePolls()
 	c.advanceFaults()
 	for _, list := range c.lists {
 		c.advanceFailover(list)

@@ -98,8 +98,9 @@ func TestHandoverEndsWhenTheNodesStop(t *testing.T) {
 // A backup's later proposal slot can be given to another group, while it is still continuing this slot's block.
 func TestBackupFinishesItsSlotBeforeItStops(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
-	h.advanceTime(computeViewTimeoutMs(1))
+	h.advanceTime(testSilenceMs)
 	h.answerRequest(0, h.extendHeadAt(1, 1))
+	h.answerPoll(h.newUnboundAnswer(), testTotalStake)
 	h.listProposalSlots(nil)
 	h.requestStop()
 	h.advanceTo(streamingSlot+1, -1)

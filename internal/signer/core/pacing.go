@@ -119,7 +119,7 @@ func listCertifiers(connections []*connection, block protection.BlockID) []*conn
 }
 
 // getBlockRoundMs returns R of SEGMENT-PACE-1. It leaves out the longest sample, since one late certificate,
-// as at the loss of a site, would otherwise move every backup's turn past the slot's end.
+// as at the loss of a site, would otherwise move every backup's poll past the slot's end.
 func (c *Core) getBlockRoundMs() int64 {
 	samples := slices.Sorted(slices.Values(c.pacing.blockRoundsMs))
 	if len(samples) == 0 {

@@ -45,6 +45,8 @@ func TestOnlyAFullViewChangeIsFollowedAtOnce(t *testing.T) {
 		viewChange := h.extendHeadAt(1, 1).WithTransfers(transferCount)
 		h.advanceTo(streamingSlot, 4*testIntervalMs)
 		h.answerRequest(0, viewChange)
+		h.answerPoll(h.newUnboundAnswer(), testTotalStake)
+		h.sendToAll(h.requirePollCount(2))
 		h.finalizeBlock(viewChange)
 		requireCounts[*direct.SegmentRequest](h.harness, expected, 0, 0)
 	}

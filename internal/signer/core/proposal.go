@@ -43,7 +43,7 @@ func (p *proposal) getRequestID() uint64 {
 	return p.plan.position.Encode()
 }
 
-// getBuildTimeoutMs leaves a second builder time before the first backup's turn.
+// getBuildTimeoutMs leaves a second builder time before the first backup polls.
 func (c *Core) getBuildTimeoutMs() int64 {
 	return min(c.slotMs/3, c.schedule.intervalMs/2+c.getBlockRoundMs()+c.getPacingDelayMs())
 }

@@ -12,7 +12,7 @@ const (
 	// maxSegmentBuilderCount is the first builder and one of another client (SEGMENT-PROPOSE-1).
 	maxSegmentBuilderCount = 2
 	// maxViewChangeTransferCount is the limit of SEGMENT-BUILD-1.
-	maxViewChangeTransferCount = 1024
+	maxViewChangeTransferCount = 12288
 )
 
 // segmentPlan is a segment that is not initial, and that this signer may propose now. The zero value stands for none.
@@ -23,32 +23,48 @@ type segmentPlan struct {
 	lastVote protection.BlockID
 }
 
+// canStream reports whether the signer may continue its highest agreed certificate in the schedule's slot.
+func (c *Core) canStream() bool {
+	parent := c.pacing.highest.BlockID
+	return c.schedule.segmentLimit > 1 && c.schedule.slot >= 1 && c.isFenced && c.isClockConfirmed() &&
+		parent != (protection.BlockID{}) && int64(parent.Position.GetSlot()) <= c.schedule.slot
+}
+
 // planSegment returns the next segment of the signer's own block (SEGMENT-PROPOSE-1), or its view change (SEGMENT-VIEW-1).
 func (c *Core) planSegment() segmentPlan {
-	plan := segmentPlan{parent: c.pacing.highest.BlockID, lastVote: c.protection.LastVote}
-	if c.schedule.segmentLimit == 1 || c.schedule.slot < 1 || !c.isFenced || !c.isClockConfirmed() || plan.parent == (protection.BlockID{}) {
+	if !c.canStream() {
 		return segmentPlan{}
 	}
-	slot := uint64(c.schedule.slot)
-	isParentInSlot := plan.parent.Position.GetSlot() == slot
-	hasVotedForEarlierChild := c.protection.LastVoteSlot < slot && c.lastVoteParentRoot == plan.parent.Root
-	if plan.parent.Position.GetSlot() > slot || plan.lastVote.Position.IsAfter(plan.parent.Position) && !hasVotedForEarlierChild {
-		return segmentPlan{}
-	}
+	plan, slot := segmentPlan{parent: c.pacing.highest.BlockID, lastVote: c.protection.LastVote}, uint64(c.schedule.slot)
 	if c.protection.LastBlockSlot >= slot {
-		if !isParentInSlot || plan.lastVote != plan.parent || c.protection.LastBlock != plan.parent || plan.parent.Position.GetNumber() >= c.schedule.segmentLimit {
+		position := plan.parent.Position
+		if position.GetSlot() != slot || plan.lastVote != plan.parent || c.protection.LastBlock != plan.parent || position.GetNumber() >= c.schedule.segmentLimit {
 			return segmentPlan{}
 		}
-		plan.position = plan.parent.Position.GetSuccessor()
+		plan.position = position.GetSuccessor()
 		return plan
 	}
-	for view := getViewInSlot(plan.parent.Position, slot) + 1; view < types.ViewCount; view++ {
+	position, isBackup := c.findViewChangePosition()
+	if !isBackup || plan.lastVote.Position.IsAfter(plan.parent.Position) && c.protection.LastVoteSlot >= slot {
+		return segmentPlan{}
+	}
+	plan.position = position
+	return plan
+}
+
+// findViewChangePosition implements step 1 of SEGMENT-VIEW-1. A backup needs a sample, since its node cannot shorten a wait later.
+func (c *Core) findViewChangePosition() (position types.Position, isBackup bool) {
+	parent, slot := c.pacing.highest, uint64(c.schedule.slot)
+	isPastChild := c.protection.LastVote.Position.IsAfter(parent.Position) && c.lastVoteParentRoot != parent.Root
+	if !c.canStream() || isPastChild || len(c.pacing.finalizeRoundsMs) == 0 {
+		return types.Position{}, false
+	}
+	for view := getViewInSlot(parent.Position, slot) + 1; view < types.ViewCount; view++ {
 		if c.isProposalSlot(slot + view) {
-			plan.position = types.NewSegmentPosition(slot, view, 1)
-			return plan
+			return types.NewSegmentPosition(slot, view, 1), true
 		}
 	}
-	return segmentPlan{}
+	return types.Position{}, false
 }
 
 // getViewInSlot returns the view that a child of parent in slot continues.
@@ -63,34 +79,6 @@ func isViewChange(position types.Position) bool {
 	return position.GetView() > 0 && position.GetNumber() == 1
 }
 
-// getProgressMs returns the time from which the turns for the view change at position count. That is in the future
-// while a node is receiving a block that the view change would orphan (SEGMENT-VIEW-1).
-func (c *Core) getProgressMs(position types.Position) int64 {
-	progressMs := max(c.lastVoteTimeMs, c.pacing.highest.timeMs)
-	if block := c.pacing.latestImport; block.position.IsAfter(c.protection.LastVote.Position) && block.position.IsBefore(position) {
-		return max(progressMs, block.endMs)
-	}
-	return progressMs
-}
-
-// computeViewTimes returns the monotonic time until which a voter holds the view change at position, which covers a
-// proposer that is merely pacing itself, and the time at which its backup publishes it. Measurements differ between
-// signers, so they only select one of the backup's turns, which never coincide with another's (SEGMENT-VIEW-1).
-func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int64) {
-	parent, slotStartMs := c.pacing.highest, c.getSlotStartMs(int64(position.GetSlot()))
-	progressMs, turnLengthMs := c.getProgressMs(position), 3*c.schedule.intervalMs/2
-	step := int64(position.GetView()) - int64(getViewInSlot(parent.Position, position.GetSlot()))
-	// The initial segment is due at the slot's start, so silence before that start counts, for up to one turn.
-	firstTurnMs := max(progressMs, slotStartMs-turnLengthMs) + (step+1)*turnLengthMs
-	periodMs := (types.ViewCount - 1) * turnLengthMs
-	cycleMs := c.getCycleBoundMs()
-	if parent.Position.GetSlot() < position.GetSlot() {
-		cycleMs /= 2 // The initial segment has no pacing delay.
-	}
-	timeoutMs = max(max(progressMs, slotStartMs)+cycleMs+c.schedule.intervalMs/2, firstTurnMs)
-	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
-}
-
 // getRequestDeadlineMs returns the last time at which a segment at position is requested (SEGMENT-PROPOSE-1).
 func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 	return c.getSlotEndMs(position) - c.schedule.scaleDuration(requestMarginMs)
@@ -100,9 +88,7 @@ func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 // are those that arrive in the longest gap, so it divides the rest of the slot into equal ones (SEGMENT-PROPOSE-1).
 func (c *Core) isSegmentDue(plan segmentPlan) bool {
 	if isViewChange(plan.position) {
-		// The node does the waiting, since only it knows whether a transfer is left out. The wait cannot be shortened later.
-		_, isMeasured := c.getFinalizeRoundMs()
-		return isMeasured
+		return true // The node does the waiting, since only it knows whether a transfer is left out.
 	}
 	if c.publication.isFullViewChange {
 		return true // It has left out transfers that have already waited for the timeout.
@@ -151,25 +137,14 @@ func (c *Core) requestSegment(p *proposal) {
 		builder = last
 	}
 	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
-	if isViewChange(p.plan.position) {
-		_, turnMs := c.computeViewTimes(p.plan.position)
-		request.WaitMs = uint64(turnMs - max(c.getSlotStartMs(int64(p.slot)), c.getProgressMs(p.plan.position)))
+	if isViewChange(p.plan.position) && !c.maySelect() {
+		request.WaitMs = uint64(c.getPollDelayMs(p.plan.position))
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
 	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(),
 		"number", p.plan.position.GetNumber(), "builder", c.describeNode(builder),
 		"wait_ms", request.WaitMs, "timeout_ms", request.TimeoutMs, "pacing_delay_ms", c.getPacingDelayMs())
 	c.sendMessage(request, builder)
-}
-
-// isVoteTimely implements step 2 of SEGMENT-VIEW-1, which keeps an early backup from displacing a working proposer.
-func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
-	position := header.Position
-	if !isViewChange(position) {
-		return true
-	}
-	timeoutMs, _ := c.computeViewTimes(position)
-	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs)
 }
 
 // getSignatureDeadlineMs returns the time from which a segment at position may not reach the next builder before its slot.

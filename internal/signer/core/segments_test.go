@@ -286,95 +286,11 @@ func TestLateSegmentGetsAVoteButNoEarlyLock(t *testing.T) {
 	}
 }
 
-func computeViewTimeoutMs(step int64) int64 { return (step + 1) * (3 * testIntervalMs / 2) }
-
-// Two backups once published together, because their pacing delays differed by the distance between their steps.
-func TestBackupsTakeTurnsWhateverTheyMeasure(t *testing.T) {
-	stepsByWaitMs := map[uint64]uint64{}
-	for step := uint64(1); step < types.ViewCount; step++ {
-		for finalizeRoundMs := int64(testRoundMs); finalizeRoundMs <= 400; finalizeRoundMs += 35 {
-			h := newStreamingHarness(t, finalizeRoundMs, streamingSlot+step)
-			requests := listReceived[*direct.SegmentRequest](h.nodes[0])
-			waitMs := requests[len(requests)-1].WaitMs
-			if cycleMs := h.core.getBlockRoundMs() + h.core.getPacingDelayMs(); int64(waitMs) < 2*cycleMs {
-				t.Errorf("step=%d wait_ms=%d, expected at least twice cycle_ms=%d", step, waitMs, cycleMs)
-			}
-			for otherMs, otherStep := range stepsByWaitMs {
-				if otherStep != step && max(waitMs, otherMs)-min(waitMs, otherMs) < testIntervalMs {
-					t.Errorf("step=%d wait_ms=%d, expected an interval from step=%d wait_ms=%d", step, waitMs, otherStep, otherMs)
-				}
-			}
-			stepsByWaitMs[waitMs] = step
-		}
-	}
-}
-
-func TestBackupContinuesASilentProposersBlock(t *testing.T) {
-	h := newStreamingHarness(t, testRoundMs, streamingSlot+2)
-	// The silence has begun before the slot, so the first turn is one turn earlier than within a slot.
-	viewChange, waitMs := h.extendHeadAt(2, 1), computeViewTimeoutMs(1)
-	h.requireLastRequest(0, direct.SegmentRequest{
-		Position: viewChange.Header.Position, ParentRoot: h.head.Root,
-		WaitMs: uint64(waitMs), TimeoutMs: testSlotMs - requestMarginMs,
-	})
-	h.advanceTime(waitMs)
-	h.answerRequest(0, viewChange)
-	h.requireSigned(viewChange, true)
-	h.finalizeBlock(viewChange)
-	h.requireVoted(viewChange, true)
-	h.advanceTime(testIntervalMs)
-	h.answerRequest(0, h.extendHeadAt(2, 2))
-	h.requireSigned(h.extendHeadAt(2, 2), true)
-}
-
 func TestBackupDiscardsItsViewChangeAfterAVote(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
 	h.importBlock(h.extendHeadAt(0, 1), 0, 1, 2)
 	h.answerRequest(0, h.extendHeadAt(1, 1))
 	h.requireSigned(h.extendHeadAt(1, 1), false)
-}
-
-func TestVoterHoldsAnEarlyViewChange(t *testing.T) {
-	h := newStreamingHarness(t, testRoundMs)
-	h.finalizeBlock(h.extendHeadAt(0, 1))
-	viewChange := h.extendHeadAt(1, 1)
-	h.importBlock(viewChange, 0, 1, 2)
-	h.advanceTo(streamingSlot, testRoundMs+computeViewTimeoutMs(1)-1)
-	h.requireVoted(viewChange, false)
-	h.advanceTime(1)
-	h.requireVoted(viewChange, true)
-}
-
-// An import that ends without a block must not release the waiting backups together.
-func TestImportingBlockDelaysAViewChange(t *testing.T) {
-	for step := uint64(1); step < types.ViewCount; step++ {
-		for _, isWithdrawn := range []bool{false, true} {
-			backup, voter := newStreamingHarness(t, testRoundMs, streamingSlot+step), newStreamingHarness(t, testRoundMs)
-			viewChange := backup.extendHeadAt(step, 1)
-			for _, h := range []*streamingHarness{backup, voter} {
-				h.advanceTime(computeViewTimeoutMs(1))
-				h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
-				h.sendMessage(2, &h.status)
-			}
-			backup.answerRequest(0, viewChange)
-			voter.importBlock(viewChange, 0, 1, 2)
-			for _, h := range []*streamingHarness{backup, voter} {
-				if isWithdrawn {
-					h.status.ImportingPosition = types.Position{}
-					h.sendMessage(2, &h.status)
-				} else {
-					h.advanceTime(importingLifetimeMs)
-				}
-				h.advanceTime(computeViewTimeoutMs(int64(step)) - 1)
-			}
-			for _, isTurn := range []bool{false, true} {
-				backup.requireSigned(viewChange, isTurn)
-				voter.requireVoted(viewChange, isTurn)
-				backup.advanceTime(1)
-				voter.advanceTime(1)
-			}
-		}
-	}
 }
 
 func TestReportsOfFinalizedSegmentsAreDropped(t *testing.T) {

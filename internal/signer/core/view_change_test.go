@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -9,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// These tests run SEGMENT-VIEW-1 with seven signers. They assume no particular timeout or turn.
+// These tests run SEGMENT-VIEW-1 and spec/polls.md with seven signers. They assume no particular timeout.
 
 // maxFailoverMs is the target for the pause after a proposer's failure.
 const maxFailoverMs = 3000
@@ -114,7 +115,7 @@ func TestEarlyBackupDisplacesNoSegment(t *testing.T) {
 	}
 }
 
-// The proposer's last segment has a certificate, which reaches some signers before the backup's turn and the others after it.
+// The proposer's last segment has a certificate, which reaches some signers before the backup's timeout and the others after it.
 func TestLateCertificateAgainstAViewChange(t *testing.T) {
 	for _, lateSigners := range [][2]int{{1, 1}, {2, 3}, {2, 6}, {1, 6}} {
 		for _, delayMs := range []int64{testIntervalMs, 2000} {
@@ -141,8 +142,7 @@ func TestLateCertificateAgainstAViewChange(t *testing.T) {
 	}
 }
 
-// Across a slot boundary, a view change can orphan a certified segment on which no quorum has locked.
-// If neither the signers that have locked nor the others are a quorum, the slot is lost.
+// Across a slot boundary, a view change can orphan a certified segment on which no quorum has locked (bug 1033).
 func TestLateCertificateOfThePreviousSlotAgainstAViewChange(t *testing.T) {
 	for earlyCount := range clusterSignerCount + 1 {
 		t.Run(fmt.Sprintf("early_signer_count=%d", earlyCount), func(t *testing.T) {
@@ -155,9 +155,7 @@ func TestLateCertificateOfThePreviousSlotAgainstAViewChange(t *testing.T) {
 				return 0
 			}
 			c.publishBlock(last)
-			if earlyCount >= clusterQuorum || clusterSignerCount-earlyCount >= clusterQuorum {
-				c.waitForFinalized(getPosition(0, 1), c.getTimeMs(streamingSlot, maxFailoverMs))
-			}
+			c.waitForFinalized(getPosition(0, 1), c.getTimeMs(streamingSlot, maxFailoverMs))
 			c.requireNextSlotIsFinal()
 		})
 	}
@@ -175,11 +173,112 @@ func TestSegmentThatArrivesAroundTheTimeout(t *testing.T) {
 				return 0
 			}
 			c.streamSegments(1)
-			if earlyCount >= clusterQuorum || earlyCount <= 1 {
-				c.waitForFinalized(getPosition(0, 2), c.nowMs+maxFailoverMs)
-			}
+			c.waitForFinalized(getPosition(0, 2), c.nowMs+maxFailoverMs)
 			c.requireNextSlotIsFinal()
 		})
+	}
+}
+
+// Bug 1001: the proposer is lost during a push, with a second signer, so a quorum needs every survivor.
+func TestCutPushIsCompletedAfterALoss(t *testing.T) {
+	for holderMask := 1; holderMask < 1<<clusterQuorum; holderMask++ {
+		for _, echoMs := range []int64{testIntervalMs, 1500} {
+			t.Run(fmt.Sprintf("holder_mask=%05b/echo_ms=%d", holderMask, echoMs), func(t *testing.T) {
+				c := newCluster(t)
+				c.getBlockDelayMs = func(signer int, block *signertest.Block) int64 {
+					if block.Header.Position != getPosition(0, 3) || signer > 0 && holderMask>>(signer-1)&1 == 1 {
+						return 0
+					}
+					return echoMs
+				}
+				c.streamSegments(2)
+				for c.signers[0].core.protection.LastBlock.Position != getPosition(0, 3) {
+					c.step()
+				}
+				c.killSigner(0)
+				c.killSigner(clusterSignerCount - 1)
+				completed := c.waitForFinalized(getPosition(0, 3), c.nowMs+echoMs+4*testIntervalMs)
+				if completed.Header.Position != getPosition(0, 3) {
+					t.Fatalf("position=%v is finalized, expected the cut segment", completed.Header.Position)
+				}
+				c.requireFailover(1)
+			})
+		}
+	}
+}
+
+// Bug 1069: a quorum needs signers whose frames take longer than a backup's first attempt.
+func TestSlowQuorumKeepsItsSlot(t *testing.T) {
+	for _, delayMs := range []int64{200, 400, 600} {
+		t.Run(fmt.Sprintf("delay_ms=%d", delayMs), func(t *testing.T) {
+			c := newCluster(t)
+			c.getFrameDelayMs = func(sender, recipient int) int64 {
+				if max(sender, recipient) > 3 {
+					return delayMs
+				}
+				return 0
+			}
+			c.streamSegments(1)
+			c.killSigner(0)
+			c.waitForFinalized(getPosition(1, 1), c.getTimeMs(streamingSlot+1, -1))
+		})
+	}
+}
+
+// The first backup is lost after each step of its attempt, and so are the promises that it has collected.
+func TestBackupKilledAfterEachStepOfAnAttempt(t *testing.T) {
+	for actionCount := 1; actionCount <= 12; actionCount++ {
+		t.Run(fmt.Sprintf("action_count=%d", actionCount), func(t *testing.T) {
+			c := newCluster(t)
+			c.streamSegments(1)
+			c.killSigner(0)
+			backup := c.signers[1]
+			backup.actionsUntilCrash = actionCount
+			for backup.actionsUntilCrash > 0 {
+				c.step()
+			}
+			c.waitForFinalized(getPosition(2, 2), c.nowMs+maxFailoverMs)
+		})
+	}
+}
+
+// Blocks, certificates and frames take random times of up to several intervals, so that backups poll beside a working
+// proposer and each other. At every step, the votes must leave some segment a quorum.
+func TestRandomDelaysNeverSplitTheVotes(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
+			drawDelayMs := func(percent int) int64 {
+				if random.IntN(100) < percent {
+					return random.Int64N(5 * testIntervalMs)
+				}
+				return 0
+			}
+			c.getBlockDelayMs = func(int, *signertest.Block) int64 { return drawDelayMs(50) }
+			c.getCertificateDelayMs = func(int, *signertest.Block) int64 { return drawDelayMs(10) }
+			c.getFrameDelayMs = func(int, int) int64 { return drawDelayMs(25) }
+			for c.nowMs < c.getTimeMs(streamingSlot+1, -clusterStepMs) {
+				c.step()
+				c.requireNoSplit()
+			}
+		})
+	}
+}
+
+// requireNoSplit fails if the votes for the children of one block have left none of them a quorum.
+func (c *cluster) requireNoSplit() {
+	totalCounts, largestCounts := map[types.Root]int{}, map[types.Root]int{}
+	for data, voters := range c.voters {
+		if parent := c.blocks[data.BlockRoot].Header.ParentRoot; !data.IsFinalize() {
+			totalCounts[parent] += len(voters)
+			largestCounts[parent] = max(largestCounts[parent], len(voters))
+		}
+	}
+	for parent, totalCount := range totalCounts {
+		if otherCount := totalCount - largestCounts[parent]; clusterSignerCount-otherCount < clusterQuorum {
+			c.t.Fatalf("position=%v has %d votes for one child and %d for others, expected room for a quorum",
+				c.blocks[parent].Header.Position, largestCounts[parent], otherCount)
+		}
 	}
 }
 
@@ -221,13 +320,13 @@ func TestReorderedAndRepeatedOffersGetOneChainOfVotes(t *testing.T) {
 	}
 }
 
-// The last segment reached the backup after the deadline for votes, and the others certified it.
+// The last segment reached the backup only in the next slot, and the others certified it.
 func TestBackupThatMissedTheLastVoteContinues(t *testing.T) {
 	c := newCluster(t)
 	last := c.buildLastSegmentBeforeSilentProposer()
 	c.getBlockDelayMs = func(signer int, block *signertest.Block) int64 {
 		if block == last && signer == 1 {
-			return signatureMarginMs
+			return 2 * signatureMarginMs
 		}
 		return 0
 	}

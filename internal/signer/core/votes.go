@@ -29,7 +29,7 @@ func (c *Core) castVotes() {
 	usable := c.listUsableConnections()
 	c.castFinalizeVote(usable, filterConnections(usable, hasSentCertified))
 	for {
-		offer, witnesses := c.findNextOffer(usable)
+		offer, witnesses := c.findAgreedOffer(c.mayVote, c.isOfferPreferred)
 		if offer == nil {
 			break
 		}
@@ -58,35 +58,16 @@ func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
 }
 
 // mayVote implements SIGNER-VOTE-1, SIGNER-CLOCK-1 and SIGNER-CLOCK-3.
-func (c *Core) mayVote(header *types.BlockHeader) bool {
+func (c *Core) mayVote(offer *direct.Offer) bool {
+	header := &offer.Header
 	return !c.isClockAhead && protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
-		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed && c.isVoteTimely(header)
-}
-
-// findNextOffer returns the preferred one of the agreed offers that the rules allow a vote for.
-func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitnesses []*connection) {
-	for _, conn := range usable {
-		for _, reported := range conn.reports {
-			offer, header := reported.offer, &reported.header
-			if offer == nil || !c.mayVote(header) {
-				continue
-			}
-			if next != nil && !c.isOfferPreferred(header, &next.Header) {
-				continue
-			}
-			witnesses := filterConnections(usable, func(other *connection) bool { return other.findOffer(&offer.Data) != nil })
-			if c.hasRequiredClients(witnesses) {
-				next, nextWitnesses = offer, witnesses
-			}
-		}
-	}
-	return next, nextWitnesses
+		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed && c.isVoteUncontested(offer)
 }
 
 func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	commit, refusal := c.protection.RecordVote(newProtectionBlock(offer), c.config.Chain.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
-		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Position.GetSlot()))
+		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which mayVote allowed", refusal, offer.Header.Position.GetSlot()))
 	}
 	c.persistForSignature()
 	c.lastVoteParentRoot = offer.Header.ParentRoot

@@ -305,6 +305,10 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		signer.buildSlot = mustDecode[types.BuildRequest](frame.Payload).Slot
 	case direct.KindSegmentRequest:
 		m.openSegmentRequest(signer, mustDecode[types.SegmentRequest](frame.Payload))
+	case direct.KindPoll:
+		m.relayPoll(mustDecode[direct.Poll](frame.Payload), true)
+	case direct.KindAnswers:
+		m.relayAnswers(mustDecode[direct.Answers](frame.Payload), true)
 	case direct.KindConfirmRequest:
 		proposal := mustDecode[types.ConfirmRequest](frame.Payload).Proposal
 		proposed := proposal.Manifest.JoinParts(proposal.Parts)

@@ -31,11 +31,19 @@ func (m *model) submitVote(vote types.PointVote) {
 func (m *model) HandleLinkFrame(peer int, frame Frame) {
 	m.setClock()
 	defer m.announceChanges()
-	if frame.Kind == kindVote {
+	switch direct.Kind(frame.Kind) {
+	case direct.KindLinkVote:
 		m.countVote(requireValue(mustDecode[types.PointVote](frame.Payload).Compress()))
-		return
+	case direct.KindPoll:
+		m.relayPoll(mustDecode[direct.Poll](frame.Payload), false)
+	case direct.KindAnswers:
+		m.relayAnswers(mustDecode[direct.Answers](frame.Payload), false)
+	default:
+		m.handleLinkCertificate(peer, mustDecode[types.PointCertificate](frame.Payload))
 	}
-	received := mustDecode[types.PointCertificate](frame.Payload)
+}
+
+func (m *model) handleLinkCertificate(peer int, received *types.PointCertificate) {
 	sets, isKnown := m.sets[received.Data.SetsRoot]
 	if !isKnown || m.getRound(received.Data).hasCertificate {
 		return
