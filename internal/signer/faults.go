@@ -117,7 +117,7 @@ func (f *faultInjector) failIfBlocked(l *link, key types.EdKey) {
 // deliverMessage calls deliver at once, or from another goroutine if vote_delay_ms applies to message.
 func (f *faultInjector) deliverMessage(message direct.Message, deliver func()) {
 	switch message.(type) {
-	case *direct.Offer, *direct.Certified, *direct.SubmitVote:
+	case *direct.Offer, *direct.Certified, *direct.SubmitVote, *direct.Poll, *direct.Answers:
 		if delayMs := f.voteDelayMs.Load(); delayMs > 0 {
 			time.AfterFunc(time.Duration(delayMs)*time.Millisecond, deliver)
 			return
