@@ -1,4 +1,4 @@
-# 1570: a payment that the policy fails to void is missing from queued debits and the funds check (open)
+# 1570: a payment that the policy fails to void is missing from queued debits and the funds check
 
 Found by an independent test of the outbox's fixes (model-labelled). The fix of [1551](bug-1551-failed-submission-passes-policy.md) caused it. 0.4.0 does not have it.
 
@@ -16,4 +16,8 @@ Found by an independent test of the outbox's fixes (model-labelled). The fix of 
 
 **Cause.** `isAcknowledged` is not stored, so after a restart `voidIfBlocked` also replaces a payment that a node holds. `applyReplacement` overwrites the entry with a void of 0, and `SumQueued` adds only the entries. Before 1551 a replaced payment had never left the process. By the code, a lost answer has the same effect without a restart; that was not run.
 
-**Possible fix.** Keep the amount of a replaced payment that has a stored stamp, until its UETR is decided.
+**Fix.** A void keeps the payment that it has replaced until the UETR is decided. `SumQueued` and the lookups use that one. A snapshot lists the payment before its void, which every release with voids replays as a replacement, so the format is unchanged.
+
+**Test.** `TestReplacedPaymentIsQueuedUntilItsDecision` failed before. It checks the replacement, a replay and a snapshot. The steps now give `queued_debits` with the payment, and 400 for the file.
+
+**Cost.** A pointer for each queued payment. A cancelled payment that never left the process also counts until its void is final. **Rejected** by reasoning: keeping only payments with a stored stamp. A stamp is not synced before the submission, so its absence proves nothing after a power loss.

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 
 	"puddlewick.example/puddlewick/sdk"
@@ -14,6 +15,8 @@ type entry struct {
 	// transfer is nil if it has none yet. At StageFinalized it is the member's decision, or nil if that is unread.
 	transfer   *pendingTransfer
 	deliveries *deliveryList
+	// replaced, unless nil, is the payment that this void has replaced. A node may hold it, so it can settle until the UETR is decided.
+	replaced *Payment
 	// stamp is that of its own transfers. It is zero before its first transfer in protocol version 3, and for a claim.
 	stamp       storage.Stamp
 	stage       Stage
@@ -24,6 +27,9 @@ type entry struct {
 	// isConflict is set while transfer is unfinalized, and is that of another payment with its UETR.
 	isConflict bool
 }
+
+// getOrderedPayment returns the payment that was enqueued, also after a void has replaced it.
+func (e *entry) getOrderedPayment() *Payment { return cmp.Or(e.replaced, &e.Payment) }
 
 // getStatus returns that of transfer. Only compareEntry tells whether a final one is a caller's result.
 func (e *entry) getStatus() sdk.TransferStatus {

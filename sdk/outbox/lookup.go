@@ -241,6 +241,9 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 	var outgoing, others []Result
 	known, err := o.payments.findKnown(uetr)
 	for _, result := range known {
+		if !result.Finalized {
+			result.Payment = *o.payments.entries[uetr].getOrderedPayment()
+		}
 		isSenderFollowed := isOwn(result.Sender)
 		result.IsOutgoing = o.store.FindAccount(result.Sender).IsSender || isSenderFollowed && !o.hasAmbiguousMember(result.Sender)
 		result.IsIncoming = result.Finalized && isOwn(result.Recipient)

@@ -106,6 +106,9 @@ func (u *queueUpdater) ListPayments() iter.Seq[storage.QueuedPayment] {
 	entries := u.payments.listEntries()
 	return func(yield func(storage.QueuedPayment) bool) {
 		for _, e := range entries {
+			if e.replaced != nil && !yield(storage.QueuedPayment{Payment: storage.Payment(*e.replaced)}) { // ApplyPayment replaces it again.
+				return
+			}
 			if !yield(storage.QueuedPayment{Payment: storage.Payment(e.Payment), Stamp: u.payments.queues[e.Sender].getStoredStamp(e), IsCancelled: e.isCancelled}) {
 				return
 			}

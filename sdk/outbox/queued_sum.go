@@ -14,13 +14,14 @@ type QueuedSum struct {
 }
 
 // SumQueued returns a QueuedSum for each sender that has payments without a final result. It omits transfers of zero.
+// A cancelled payment counts until its UETR is decided, because its void can lose.
 // A payment that has left the queue is in a block up to finalized, so a balance from that position on accounts for it.
 func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finalized types.Position, _ error) {
 	sums := map[uint64]QueuedSum{}
 	err := o.updateState(ctx, func() {
 		for _, e := range o.payments.entries {
-			if sum := sums[e.Sender]; e.Amount > 0 {
-				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(e.Amount, math.MaxUint64-sum.Amount)}
+			if sum, amount := sums[e.Sender], e.getOrderedPayment().Amount; amount > 0 {
+				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(amount, math.MaxUint64-sum.Amount)}
 			}
 		}
 	})

@@ -92,6 +92,7 @@ func (p *paymentTable) applyReplacement(e *entry) {
 		q.detachTransfer(e.transfer)
 	}
 	q.setStamp(e, storage.Stamp{})
+	e.replaced = new(e.Payment)
 	e.Payment, e.isInstant, e.isWaiting = buildVoid(e.UETR, e.Sender), false, false
 	q.addWaiting(e)
 	q.attachToForeign(e)
