@@ -1,4 +1,4 @@
-# 1571: a payment passes the policy in an outage that drops packets (open)
+# 1571: a payment passes the policy in an outage that drops packets
 
 Found by an independent test of the outbox's fixes (model-labelled). It is the rest of [1551](bug-1551-failed-submission-passes-policy.md). 0.4.0 has it too.
 
@@ -15,4 +15,10 @@ Found by an independent test of the outbox's fixes (model-labelled). It is the r
 
 **Cause.** The policy is asked only when a batch is taken (`takeTransfers`). While no node answers, the pool does not leave the current one, so the request can stay open until `computeSubmitTimeout`, which is two slots and at least 5 s. TCP delivers it when the link returns.
 
-**Possible fix.** Abort the connection of a submission that the new policy forbids. Or say in freezing.md that a request that has started can still arrive.
+A cancelled request would have arrived too: after an ordinary close, the kernel goes on retransmitting.
+
+**Fix.** The outbox asks the policy every 100 ms about a submission that has no answer. A forbidden payment is voided, and the request is aborted. The batch's other payments are sent again. A connection that has carried a submission has `SO_LINGER` 0, so closing it discards what is unsent.
+
+**Tests.** `TestPolicyAbortsAnOpenSubmission` and `TestCancelledSubmissionResetsItsConnection` failed before. The steps gave `expired` after outages of 3, 6 and 10 s.
+
+**Cost.** With a policy, one goroutine for each open submission. An abort counts as a failed submission. Nodes see such connections end with a reset. A proxy that has received the request can still forward it, as a node can.

@@ -2,9 +2,12 @@ package sdk
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"net/http/httptrace"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -74,7 +77,19 @@ func (c *Client) SubmitTransfers(ctx context.Context, transfers []types.SignedTr
 		}
 	}
 	body := ssz.MarshalUnchecked(transferList(transfers))
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: disableLinger})
 	return c.postBatch(ctx, request{path: "/puddlewick/v1/transfers", contentType: mediaTypeSSZ, body: body}, len(transfers))
+}
+
+// disableLinger makes a close discard the connection's unsent data. Otherwise the kernel retransmits a cancelled request for minutes.
+func disableLinger(info httptrace.GotConnInfo) {
+	socket := info.Conn
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn()
+	}
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = tcpSocket.SetLinger(0) // It fails only for a closed socket.
+	}
 }
 
 // transferList encodes as concatenated transfers.

@@ -64,7 +64,7 @@ type Options struct {
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
 	OnStatus func(Result)
-	// IsBlocked, unless nil, is asked before each submission until a node acknowledges one, from protocol version 3 on. If it returns
+	// IsBlocked, unless nil, is asked before and during each submission until a node acknowledges one, from protocol version 3 on. If it returns
 	// true, a void replaces the payment, which expires unless a node has it. It must return quickly, and must not call the outbox.
 	// From then on the file refuses to send without it, with ErrPolicyRequired.
 	IsBlocked func(Payment) bool

@@ -106,6 +106,8 @@ func (s *submitter) postBatch(ctx context.Context, client *sdk.Client, b *batch)
 	if !b.sendDeadline.IsZero() && requestTime.After(b.sendDeadline) {
 		return nil, errCheckExpired
 	}
+	ctx, stopWatching := s.watchPolicy(ctx, b)
+	defer stopWatching()
 	answers, err := client.SubmitTransfers(ctx, b.transfers)
 	if err == nil {
 		s.reportExchange(Exchange{Client: client, IsSubmission: true, RequestTime: requestTime, Answers: answers}, b.items)
