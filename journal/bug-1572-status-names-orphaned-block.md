@@ -1,4 +1,4 @@
-# 1572: transfer status names a block that its own proof has passed (open)
+# 1572: transfer status names a block that its own proof has passed
 
 Found by an independent test of the readers' fixes (model-labelled). The fix of [1530](bug-1530-acknowledged-transfer-not-found.md) brought it back. 0.4.0 has it too. It is minor, since `included` is not final.
 
@@ -14,4 +14,8 @@ Found by an independent test of the readers' fixes (model-labelled). The fix of 
 
 **Cause.** If the nodes at the sampled proof do not know the transfer, `getTransferStatus` returns the first node's status unchanged. That is right for `pending`. But the named block is before that proof and not on its chain, so it can never become final.
 
-**Possible fix.** Report `pending` if the block's position is not after `sample.HighestPosition`.
+**Fix.** The status is `pending` unless its block is after the sampled proof.
+
+**Test.** `TestTransferInAnOrphanedBlockIsPending` failed before. The steps now give `pending`.
+
+**Cost.** No further request.

@@ -128,6 +128,21 @@ func TestTransferThatOnlyALaggingNodeHoldsIsPending(t *testing.T) {
 	f.runCommand(line, "settled")
 }
 
+// Bug 1572. Node 0 stays at a block that the finalized chain has passed without it.
+func TestTransferInAnOrphanedBlockIsPending(t *testing.T) {
+	f := newBankFixture(t)
+	f.advanceSlots(3)
+	transfer := f.signNextTransfer(1, 7)
+	f.network.IncludeTransfers(transfer)
+	line := fmt.Sprint("transfer status ", transfer.Transfer.ID())
+	f.runCommand(line, "included")
+	f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsFrozen: true})
+	f.network.Reorganize()
+	f.network.Nodes[1].Wipe()
+	f.advanceSlots(3)
+	f.runCommand(line, "pending")
+}
+
 // The keys of the first set sign a second chain, whose archive has another transfer with the pruned nonce.
 func TestArchiveOfARetiredSetProvesNoTransfer(t *testing.T) {
 	f, forger := newBankFixture(t), newForgerFixture(t)

@@ -80,7 +80,11 @@ func (c *connection) getTransferStatus(ctx context.Context, id types.TransferID,
 		return latest, finalized.Position, err
 	})
 	if err != nil && isUnknownAtSample && !errors.Is(err, sdk.ErrSuperseded) && !errors.Is(err, sdk.ErrHistoryUnavailable) {
-		return status, nil // The transfer has not reached the nodes that are ahead, so none of their blocks has it.
+		// The transfer has not reached the nodes that are ahead, so none of their blocks has it.
+		if !status.BlockPosition.IsAfter(sample.HighestPosition) { // Such a block can never be finalized.
+			status = sdk.TransferStatus{ID: id, Status: sdk.StatusPending}
+		}
+		return status, nil
 	}
 	return latest, err
 }
