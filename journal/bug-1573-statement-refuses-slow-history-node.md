@@ -1,4 +1,4 @@
-# 1573: a statement still refuses the only node with the history, if its links are slow (open)
+# 1573: a statement still refuses the only node with the history, if its links are slow
 
 Found by an independent test of the readers' fixes (model-labelled). It is the rest of [1533](bug-1533-lagging-history-node-is-refused.md), whose own steps still show it. 0.4.0 does not have it. It is minor: the answer is missing, not wrong.
 
@@ -12,3 +12,9 @@ Found by an independent test of the readers' fixes (model-labelled). It is the r
 **Promise.** [finality.md](../docs/finality.md): without a current proof, an answer is marked `OUTDATED`, and the exit status is 6. Its sentence "No answer is older than a proof that the program has verified" permits the refusal, so listing the limit may be enough.
 
 **Cause.** Node 8 is not a segment behind, as 1533 assumes, but up to four slots: its finalized block advances about every second slot. It lags on 0.4.0 too. `CallCurrent` takes its minimum after the wait for a current proof, so that is the next slot's first segment, from node 0. Node 8 does not always reach it within the proof timeout of three slots. In each failure it had the last segment of the slot before.
+
+**Fix.** `CallCurrent` waits for another proof timeout if a node's answers have advanced during the last one, up to three in all. The minimum position is unchanged.
+
+**Test.** `TestCurrentAnswerWaitsForANodeThatAdvances` failed before. It also checks the wait for a frozen node, and the bound.
+
+**Cost.** If the only node with the data advances but stays behind, the refusal takes up to nine slots instead of three. **Rejected** by reasoning: accepting that node's older answer, which breaks the promise above.

@@ -15,6 +15,9 @@ var ErrNotCurrent = errors.New("the answer may be outdated")
 // firstProofInterval starts the polling for a block that a node has already, which is final within a few round trips.
 const firstProofInterval = 10 * time.Millisecond
 
+// maxCatchUpTimeouts proof timeouts bound the wait for a node that advances, which a faulty one could otherwise prolong with old proofs.
+const maxCatchUpTimeouts = 3
+
 // errLacksBlock is no failure of a node: with several segments a slot, healthy nodes are often one apart.
 var errLacksBlock = errors.New("wait for the node, or add one that is current")
 
@@ -57,6 +60,7 @@ func callAt[T any](ctx context.Context, p *Pool, minPosition *types.Position, ca
 // CallCurrent is CallAt for a question about the finalized chain as it is now. It waits up to GetProofTimeout for a current proof, and
 // then takes the answer of a node that has reached it. Without one, it returns the answer at the highest proved block, and an error with
 // ErrNotCurrent and ErrInconclusive. It returns a negative answer only as an AbsenceError with a current proof, and otherwise ErrInconclusive.
+// It waits GetProofTimeout for a node that is behind, and up to three times as long while that node advances.
 func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, types.Position, error)) (result T, freshness Freshness, err error) {
 	requestTime := time.Now()
 	_, waitError := p.WaitForCurrentProof(ctx, requestTime)
@@ -64,19 +68,31 @@ func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, typ
 		return result, freshness, waitError
 	}
 	var absence *AbsenceError
+	lastPositions, hasAdvanced := map[*Client]types.Position{}, false
 	callNode := func(client *Client) (T, types.Position, error) {
 		result, position, err := call(client)
 		if absence, _ = errors.AsType[*AbsenceError](err); absence != nil {
 			position, err = absence.Position, nil
 		}
+		if err == nil {
+			last, hasAnswered := lastPositions[client]
+			hasAdvanced = hasAdvanced || hasAnswered && position.IsAfter(last)
+			lastPositions[client] = types.MaxPosition(last, position)
+		}
 		freshness = p.GetFreshness(position, requestTime)
 		return result, position, err
 	}
 	minPosition := p.options.Verifier.GetProvedPosition()
-	err = p.retryInconclusive(ctx, firstProofInterval, func() (err error) {
-		result, err = CallAt(ctx, p, minPosition, callNode)
-		return err
-	})
+	for range maxCatchUpTimeouts {
+		hasAdvanced = false
+		err = p.retryInconclusive(ctx, firstProofInterval, func() (err error) {
+			result, err = CallAt(ctx, p, minPosition, callNode)
+			return err
+		})
+		if !hasAdvanced || !errors.Is(err, ErrInconclusive) || ctx.Err() != nil {
+			break
+		}
+	}
 	// A proof that was current stays so when the answer is later, although that may be ahead of the clock.
 	freshness.IsCurrent = freshness.IsCurrent || waitError == nil
 	switch {

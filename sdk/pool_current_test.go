@@ -283,3 +283,33 @@ func TestNodeThatLacksTheDataDoesNotOutdateACurrentAnswer(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1573. Only node 1 has the data. It advances by one block in every two thirds of the proof timeout.
+func TestCurrentAnswerWaitsForANodeThatAdvances(t *testing.T) {
+	for _, test := range []struct {
+		name                      string
+		lag, step                 uint64
+		expectedError             error
+		expectedProofTimeoutCount int
+	}{
+		{"slow", 2, 1, nil, 1}, {"frozen", 2, 0, sdk.ErrInconclusive, 1}, {"far behind", 9, 1, sdk.ErrInconclusive, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := sdktest.NewNetwork(1, 2)
+			advanceSlots(network, 12)
+			pool, chain, startTime := network.NewPool(0, network), network.GetFinalizedChain(), time.Now()
+			_, freshness, err := sdk.CallCurrent(t.Context(), pool, func(client *sdk.Client) (struct{}, types.Position, error) {
+				if client.URL() == network.Nodes[0].URL() {
+					return struct{}{}, types.Position{}, sdk.ErrHistoryUnavailable
+				}
+				progress := test.step * uint64(time.Since(startTime)/(pool.GetProofTimeout()*2/3))
+				return struct{}{}, chain[len(chain)-1-int(test.lag-min(progress, test.lag))].Block.Header.Position, nil
+			})
+			count := int(time.Since(startTime) / pool.GetProofTimeout())
+			if !errors.Is(err, test.expectedError) || freshness.IsCurrent != (err == nil) || count != test.expectedProofTimeoutCount {
+				t.Errorf("%s: freshness=%+v and error=%v after %d proof timeouts, expected error=%v after %d",
+					test.name, freshness, err, count, test.expectedError, test.expectedProofTimeoutCount)
+			}
+		})
+	}
+}
