@@ -6,6 +6,6 @@
 
 **Fix.** Each connection, in either direction, is checked against every new snapshot of the [registry](gateway-registry.md), and closed with its open requests when it fails. The outgoing side had the same mistake: an open request could still take a revoked gateway's acceptance.
 
-**Test.** `TestRevocationClosesConnectionsInBothDirections` failed without the server's check. `TestRevocationAppliesToOpenConnections` expected a 403 on the old connection, and now also accepts that it is closed. It still requires that no request reaches the handler.
+**Test.** `TestRevocationClosesConnectionsInBothDirections` failed without the server's check. `TestRevocationAppliesToOpenConnections` suspends the closing, and requires 403 with `CRED-5` for a request that precedes it.
 
 **Cost.** One goroutine for each connection, and one signature verification a second for each connected gateway, also an idle one.

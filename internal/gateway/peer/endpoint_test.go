@@ -175,10 +175,22 @@ func TestNothingIsSentToAnotherMembersGateway(t *testing.T) {
 	}
 }
 
+// suspendMonitor leaves the monitorCredential of the gateway's only connection waiting on a snapshot that is never marked as replaced.
+func (g *testGateway) suspendMonitor(t *testing.T) {
+	g.setCore(g.core.Load())
+	monitored := g.registry.snapshot.Load()
+	waitUntil(t, "the monitor has checked the snapshot", func() bool { return monitored.verified.Len() == 1 })
+	successor := *monitored
+	successor.replaced = make(chan struct{})
+	g.registry.snapshot.Store(&successor)
+}
+
+// A request can arrive between a revocation and the closing of its connection (TestRevocationClosesConnectionsInBothDirections).
 func TestRevocationAppliesToOpenConnections(t *testing.T) {
 	first, second := startGateway(t, DefaultRate, 0), startGateway(t, DefaultRate, 1)
-	first.checkStatus(second, 1, "", http.StatusOK, "")
 	second.checkStatus(first, 0, "", http.StatusOK, "")
+	first.suspendMonitor(t)
+	first.checkStatus(second, 1, "", http.StatusOK, "")
 	revoked := newCore(2)
 	revoked.Revocations = []types.Revocation{{Member: 1, Serial: 0}}
 	first.setCore(revoked)
@@ -186,8 +198,9 @@ func TestRevocationAppliesToOpenConnections(t *testing.T) {
 	if err := first.registry.refreshSnapshot(t.Context(), first.options); err == nil {
 		t.Error("an older state was accepted, expected an error") // A node that is behind must not undo the revocation.
 	}
-	if response, err := second.sendBody(first, 0, ""); err == nil && response.Status != http.StatusForbidden || first.requestCount.Load() != 1 {
-		t.Fatalf("status=%d request count=%d, expected a closed connection or 403", response.Status, first.requestCount.Load())
+	second.checkStatus(first, 0, "", http.StatusForbidden, "CRED-5")
+	if count := first.requestCount.Load(); count != 1 {
+		t.Fatalf("request count=%d, expected 1", count)
 	}
 	if _, err := first.sendBody(second, 1, "customer"); !strings.Contains(fmt.Sprint(err), "CRED-5") || second.requestCount.Load() != 1 {
 		t.Fatalf("error=%v request count=%d, expected CRED-5 before the request", err, second.requestCount.Load())
