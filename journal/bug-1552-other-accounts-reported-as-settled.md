@@ -12,9 +12,9 @@ The mapping was unchanged. A paid transaction came again with another `InstdAgt`
 |---|---|
 | A conflict, as in 0.4.0 | It denies a settled payment after a mapping edit (1120), and the bank may pay again |
 | Add the header to the digest | Every paid file would conflict with itself, and two releases would derive different claims |
-| `ACSC` unless an account comes from the header | It is right, and not built: each payment must tell the outbox where its accounts come from |
+| `ACSC` unless an account comes from the header | It was first thought right. But the paid message may have had the header agent that its repetition lacks, and no record shows that. It is safe only if the transaction itself has `InstgAgt` and `InstdAgt`, which is not built |
 | `unverified` | Adopted. It deletes the comparison of members, and the beneficiary's use of other accounts |
 
 **Open.** Another agent in the header is `unverified` instead of a conflict, because the record and the message are the same as after a mapping edit. After a mapping edit, a settled message is `unverified` instead of `ACSC`.
 
-**Tests.** `TestOtherDetailsAreAConflictAtEveryEntryPoint` and `TestMessageForAnotherAccountIsNeverSettled`. `TestOtherAgentInTheGroupHeaderIsAConflict` and `TestSettledMessageStaysSettledAfterAMappingEdit` are the expected failures. `TestSettledMessageIsNotDeniedAfterAMappingEdit` expected `ACSC` before, and is weaker now.
+**Tests.** `TestOtherDetailsAreAConflictAtEveryEntryPoint`, `TestMessageWithoutItsHeaderAgentIsNeverSettled` and `TestMessageForAnotherAccountIsNeverSettled`. `TestOtherAgentInTheGroupHeaderIsAConflict` and `TestSettledMessageStaysSettledAfterAMappingEdit` are the expected failures. `TestSettledMessageIsNotDeniedAfterAMappingEdit` expected `ACSC` before, and is weaker now.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,6 +64,31 @@ func TestMessageForAnotherAccountIsNeverSettled(t *testing.T) {
 				for _, body := range repeatWithOtherHeaderAgent(t, b, firstLine) {
 					if !strings.Contains(body, "status=unverified") && !strings.Contains(body, "uetr_conflict") {
 						t.Errorf("body=%s, expected unverified or a conflict", body)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The record and the repeated message are the same as in TestSettledMessageIsNotDeniedAfterAMappingEdit, but account 5 was never paid,
+// and the mapping is unchanged. So a message without an agent in its group header does not prove a mapping edit either.
+func TestMessageWithoutItsHeaderAgentIsNeverSettled(t *testing.T) {
+	for _, firstLine := range []string{postInstant, postPaymentFile} {
+		t.Run(strings.TrimPrefix(firstLine, "POST /v1/"), func(t *testing.T) {
+			runWithBanks(t, func(t *testing.T, b *instantBanks) {
+				mapping, err := paymentfile.ReadMapping(strings.NewReader("identifier,account\nAAAADEFF,0\nBBBBDEFF,5\nBBBBDEFF001,1\n"))
+				requireNoError(t, err)
+				for _, f := range slices.Concat(b.gateways[0][:], b.gateways[1][:]) {
+					f.Mapping, f.instant.Mapping = mapping, mapping
+				}
+				b.gateways[1][0].answerItems(acceptance)
+				const headerAgent = "<InstdAgt><FinInstnId><BICFI>BBBBDEFF001</BICFI></FinInstnId></InstdAgt>"
+				message := formatInstantMessage(0, "</SttlmInf>", "</SttlmInf>"+headerAgent)
+				b.gateways[0][0].checkResponse(firstLine, message, http.StatusOK, "<TxSts>ACSC")
+				for _, f := range b.gateways[0] {
+					for _, line := range []string{postPaymentFile, postInstant} {
+						f.checkResponse(line, strings.Replace(message, headerAgent, "", 1), http.StatusOK, "status=unverified")
 					}
 				}
 			})
