@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,3 +14,6 @@ func getAvailableMemory() (uint64, error) { return unix.SysctlUint64("hw.memsize
 func newProcessAttributes(bool) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
 
 func getOwnNiceValue() (int, error) { return syscall.Getpriority(syscall.PRIO_PROCESS, 0) }
+
+// setThreadTimerSlack does nothing, because only Linux has a timer slack.
+func setThreadTimerSlack(time.Duration) {}

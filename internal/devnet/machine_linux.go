@@ -3,8 +3,10 @@ package devnet
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func getAvailableMemory() (uint64, error) {
@@ -36,4 +38,9 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 func getOwnNiceValue() (int, error) {
 	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
 	return 20 - priority, err
+}
+
+// setThreadTimerSlack sets the timer slack of the calling thread, which its children inherit. 0 restores the default.
+func setThreadTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // A failure only costs CPU time.
 }

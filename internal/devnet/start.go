@@ -114,6 +114,10 @@ func (n *Network) Start(targets []Target, nodeFlags ...string) error {
 	})
 }
 
+// signerTimerSlack equals TimerSlackNSec of the signer's systemd unit. It merges the 20 µs sleeps of the Go
+// runtime's monitor thread, which saves a tenth of a signer's CPU time (journal/segment-cost.md). Nodes set their own.
+const signerTimerSlack = time.Millisecond
+
 func (n *Network) startProcess(directory *devnetdir.Directory, target Target, nodeFlags []string) error {
 	if err := checkTarget(directory, target); err != nil {
 		return err
@@ -141,6 +145,10 @@ func (n *Network) startProcess(directory *devnetdir.Directory, target Target, no
 		// The parent-death signal follows the thread that forked, so that thread outlives the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		if target.Process == devnetdir.SignerProcess {
+			setThreadTimerSlack(signerTimerSlack)
+			defer setThreadTimerSlack(0)
+		}
 		err := startWithPIDFile(command, pidPath)
 		started <- err
 		if err != nil {

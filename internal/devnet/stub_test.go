@@ -44,6 +44,9 @@ func runStub(name string) error {
 	if name == "broken" {
 		return fmt.Errorf("NODE-GENESIS-1: wrong root")
 	}
+	if slack, err := os.ReadFile("/proc/self/timerslack_ns"); err == nil {
+		fmt.Printf("timer slack: %s", slack)
+	}
 	fmt.Println("arguments:", os.Args[1:])
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM)
