@@ -1,4 +1,4 @@
-# 1583: a re-saved file with a non-ascii sender is paid twice (open)
+# 1583: a re-saved file with a non-ascii sender is paid twice
 
 Found by an independent test of the changed readers (model-labelled). It is the rest of [1252](bug-1252-resaved-file-paid-twice.md), and refutes [1564](bug-1564-latin2-name-as-utf8.md)'s claim that only four ids can change the UETR.
 
@@ -15,3 +15,9 @@ Save the file as UTF-8 without changing its declaration, and import it again. It
 **Cause.** `deriveUETR` also hashes `getSenderIdentifier`, which has the free text of `Prtry` and `MmbId`. That need not be in the mapping if an IBAN is. Neither `dependsOnEncoding` nor `derivationElements` includes it.
 
 **0.4.0** has it.
+
+**Fix.** `deriveUETR` sets `dependsOnEncoding` from the very text that it hashes, and `derivationElements` has the elements of the sender. The copy is restricted as in 1252, so no UETR changes, and an outbox that has either form reports its result.
+
+**Test.** `TestResavedSenderIsNoNewPayment` fails without the fix for six senders, and has the UETRs of both forms from before it. Its script passes.
+
+**Cost.** Under a legacy declaration, each tag's name is compared with eight names instead of four. The limit of 1564 now covers every BIC, IBAN and clearing member id too.

@@ -1,4 +1,4 @@
-# 1585: a total confirms a row with two split accounts (open)
+# 1585: a total confirms a row with two split accounts
 
 Found by an independent test of the changed readers (model-labelled).
 
@@ -19,3 +19,9 @@ It pays 1.00 from account 1 to account 200, with exit status 0. The amount must 
 **0.4.0** refuses this file, because its titles confirm nothing. With `--expected-total` or a last `Total` row, dry runs of both versions accept such a row.
 
 **Related.** A title's total now also admits the cancelling errors of [109](bug-109-shifted-cells.md). Under `uetr,status,sender,recipient,amount,memo` and `Total,302.00`, a dry run accepts the rows `UETR,,1,200,2,300.00` and `UETR,,4,1,300,2.00`, which 0.4.0 refuses.
+
+**Fix.** `checkSplitValues` now forms the readings with any number of split values, column by column, and has no special case for a second one. A title's total confirms only a cut last amount, so the related file is refused as by 0.4.0. [The options and the cost](csv-row-rule.md#third-corrections).
+
+**Tests.** `TestVerdictEqualsEnumerationOfReadings` has 4,000 more rows of few distinct numbers, of which 20 fail without the fix. `TestNoTotalConfirmsSeveralSplitValuesWithTheSameAmount` and `TestTitleTotalConfirmsNoSplitRow` fail too. Its script passes.
+
+**Limit.** `--expected-total` and a last `Total` row still admit the cancelling errors of 109.

@@ -1,4 +1,4 @@
-# 1586: a currency's name below a row of labels refuses a correct file (open)
+# 1586: a currency's name below a row of labels refuses a correct file
 
 Found by an independent test of the changed readers (model-labelled). It is the rest of [1568](bug-1568-unknown-label-as-value.md).
 
@@ -18,3 +18,9 @@ It is refused with `currency="BANK"`, as with `eur`. With the title's columns sw
 **Cause.** For a currency, `isRowOfLabels` accepts below only a symbol or a code in upper case, although `checkCurrencyName` accepts names too.
 
 **0.4.0** pays it.
+
+**Fix.** It accepts a name, a code in either case and a numeric code. `isCurrencyText` is shared with [1584](bug-1584-currency-symbol-in-its-own-cell.md).
+
+**Test.** `TestUnknownLabelIsNoValueInARowOfLabels` now has every spelling of each value, and fails without the fix. Its script passes.
+
+**Cost.** One more pattern for a cell of a title.

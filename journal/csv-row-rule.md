@@ -89,3 +89,27 @@ CPU time of the readers as a library, in three alternate runs on a shared machin
 | An ISO-8859-1 pacs.008 with one transaction, mean of 2,000 | 116 to 134 µs | 114 to 146 µs |
 
 Numbered rows are slower because their number no longer ends the search. They took 1.88 to 2.27 s until `isAmountAffix` skipped its pattern for an empty text.
+
+## Third corrections
+
+[1585](bug-1585-total-confirms-two-split-accounts.md) showed that one split value is enough to find a row ambiguous, but not to know what a total excludes.
+
+| Option | Outcome |
+|---|---|
+| No total lifts any ambiguity | Not built. A spreadsheet saves `Bob,1234.50,4711` with every cell and cannot quote it, so a numeric invoice would have no remedy. 0.4.0 pays it with a total |
+| A total lifts only rows with every cell | No fix: the row of 1585 has as many cells as its header |
+| A total lifts no reading that moves an account | Not built. It refuses the spreadsheet's `1,200,50.00,4711` |
+| **Form every reading, with any number of split values** | Chosen. For each column and shift, it keeps one reading with the written amount and one with another. That is the oracle's definition, without the two special cases for a second split |
+| **A title's total lifts no split** | Chosen too. It had a part in 1500, 1560 and 1585, and no release has it. Such a file needs `--expected-total`, as with 0.4.0 |
+
+More split accounts and amounts in the two faulty exporters did not make a test fail: the coincidence is too rare there. Rows of only `1`, `2`, `200` and `1.00` did. The first version of the search took `,12 High Street` for an amount, which `TestSpreadsheetRowsNeedNoTotal` caught. 167 re-saved forms of three files, two of them with numeric invoices and an expected total, have the same verdicts before and after.
+
+CPU time of a program that only reads the file, in three alternate runs on a shared, heavily loaded machine:
+
+| Last columns | Rows | Before | After |
+|---|---|---|---|
+| `name,amount,invoice` | 3 | 8 to 10 ms | 9 to 10 ms |
+| `amount` | 200,000 | 0.64 to 0.74 s | 0.64 to 0.72 s |
+| `name,amount,note` | 200,000 | 0.70 to 0.82 s | 0.67 to 0.73 s |
+| `name,amount,invoice`, every row ambiguous | 200,000 | 1.12 to 1.31 s | 1.34 to 1.82 s |
+| `amount,note` with `12,3 chairs`, every row ambiguous | 200,000 | 1.07 to 1.13 s | 1.35 to 1.43 s |

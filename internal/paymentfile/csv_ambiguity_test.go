@@ -47,6 +47,28 @@ func TestTotalExcludesOnlyReadingsThatChangeTheSum(t *testing.T) {
 	})
 }
 
+func TestNoTotalConfirmsSeveralSplitValuesWithTheSameAmount(t *testing.T) {
+	const header = "uetr,sender,recipient,amount,note,reference\n"
+	const rows = header + "U1,1,200,1,300,1.00\n"
+	checkRefusals(t, withExpectedTotal(newOptions(t), "1"), map[string]string{
+		rows: `sender may be "1,200"`, header + "U1,1,200,1,300,2.00\n": "", "Total,1.00\n" + rows: "ambiguous", rows + "Total,,,1.00,,\n": "ambiguous",
+	})
+}
+
+// The errors of these rows cancel.
+func TestTitleTotalConfirmsNoSplitRow(t *testing.T) {
+	checkRefusals(t, newOptions(t), map[string]string{
+		"Total,302.00\nuetr,status,sender,recipient,amount,memo\nU1,,1,200,2,300.00\nU2,,4,1,300,2.00\n": "ambiguous",
+	})
+}
+
+func TestWideRowWithALastNumberNeedsOnlyATotal(t *testing.T) {
+	notes, words := strings.Repeat("note,", 60), strings.Repeat("a,", 60)
+	text := "uetr,sender,recipient," + notes + "amount," + notes + "invoice\nU1,1,2," + words + "12.50," + words + "4711\n"
+	requireError(t, findRefusal(text, newOptions(t)), `amount may be "4711"`)
+	requireNoError(t, findRefusal(text, withExpectedTotal(newOptions(t), "12.50")))
+}
+
 func TestCutLastRow(t *testing.T) {
 	const accountLast = "uetr,amount,sender,recipient\nU1,12,1,2"
 	checkRefusals(t, newOptions(t), map[string]string{

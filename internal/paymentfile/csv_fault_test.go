@@ -234,7 +234,7 @@ func TestCheckTitleLinesLikeColumns(t *testing.T) {
 	options.IgnoredColumns = []string{"title:date"}
 	checkRefusals(t, options, map[string]string{
 		"Date:,2020-01-01\n" + cleanCSV: "", "uetr,sender,recipient,amount,currency,\"Invoice\nNo.\"\nU1,1,2,1.00,EUR,a\n": "",
-		"Total,12\n" + noteHeader + "U1,1,2,12,50\n": "", "Total,12,50\n" + noteHeader + "U1,1,2,12,50\n": "control sum",
+		"Total,12\n" + noteHeader + "U1,1,2,12,50\n": "ambiguous", "Total,12,50\n" + noteHeader + "U1,1,2,12,50\n": "control sum",
 	})
 }
 

@@ -185,6 +185,25 @@ func generateFaultyRow(random *rand.Rand) (header []string, cells []oracleCell, 
 	return header, cells, delimiter, intended
 }
 
+// generateNumericRow has so few distinct numbers that readings with several split values often have the written amount. It intends no payment.
+func generateNumericRow(random *rand.Rand) (header []string, cells []oracleCell, delimiter string, intended oracleTerms) {
+	header = []string{"uetr", "sender", "recipient", "amount"}
+	if random.IntN(2) == 0 {
+		random.Shuffle(len(header), func(i, j int) { header[i], header[j] = header[j], header[i] })
+	}
+	for _, name := range []string{"name", "note", "invoice", "memo"}[:1+random.IntN(4)] {
+		header = slices.Insert(header, min(random.IntN(2*len(header)), len(header)), name)
+	}
+	for _, name := range header {
+		cell := oracleCell{[]string{"1", "1", "2", "200", "200", "1.00"}[random.IntN(6)], random.IntN(12) == 0}
+		if name == "uetr" {
+			cell.text = firstUETR
+		}
+		cells = append(cells, cell)
+	}
+	return header, cells, ",", intended
+}
+
 func formatOracleRow(cells []oracleCell, delimiter string) string {
 	var texts []string
 	for _, cell := range cells {
@@ -209,8 +228,12 @@ func readOnlyRow(text string, options Options) (terms oracleTerms, isValid, isPa
 func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
 	random, options := rand.New(rand.NewPCG(109, 1)), Options{Currency: euro, Now: blockTime}
 	countByVerdict := map[string]int{}
-	for range 6000 {
-		header, cells, delimiter, intended := generateFaultyRow(random)
+	for index := range 10_000 {
+		generateRow := generateFaultyRow
+		if index >= 6000 {
+			generateRow = generateNumericRow
+		}
+		header, cells, delimiter, intended := generateRow(random)
 		text := strings.Join(header, delimiter) + "\n" + formatOracleRow(cells, delimiter) + "\n"
 		written, isValid, isPaid := readOnlyRow(text, options)
 		if !isValid {
@@ -219,7 +242,7 @@ func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
 		isShort := len(cells) < len(header)
 		// The expected verdicts follow the documented rule. Whatever that says, no row with another payable reading may be paid.
 		expectedIsPaid := !canOmitInnerCell(header, cells, delimiter)
-		expectedIsPaidWithTotal, isUnsafe := expectedIsPaid, isPaid && written != intended
+		expectedIsPaidWithTotal, isUnsafe := expectedIsPaid, isPaid && written != intended && intended != oracleTerms{}
 		_, _, isPaidWithTotal := readOnlyRow(text, withExpectedTotal(options, FormatAmount(written.amount, 2)))
 		others := slices.DeleteFunc(listOracleReadings(header, cells, delimiter), func(reading oracleReading) bool { return reading.terms == written })
 		for _, other := range others {

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -11,7 +12,7 @@ import (
 )
 
 // An exporter that quotes nothing and omits empty last cells can write the same bytes as a correct one. The rule of this file:
-// a row is ambiguous if one value may extend over the next cells, and each later value then still has the syntax of its column.
+// a row is ambiguous if any values may extend over the next cells, and each value then still has the syntax of its column.
 // Only the syntax counts, because a row that means -100.50 or 12,50 USD must not be paid either (journal/csv-row-rule.md).
 
 // maxStepCount bounds the cells that are examined in one row, in addition to four for each cell.
@@ -53,7 +54,7 @@ func (r secondReading) Error() string {
 	message := fmt.Sprintf("ambiguous: %s may be %.80q if a value has an unquoted delimiter and a last cell is omitted; write every cell, in quotes",
 		r.column, r.text)
 	if r.difference != 0 {
-		message += ", or confirm the amounts with --expected-total or a Total line"
+		message += ", or confirm the amounts with --expected-total or a last Total row"
 	}
 	return message
 }
@@ -120,85 +121,113 @@ func (r *rowRule) checkShortRow() error {
 	return nil
 }
 
+// writtenReading stands for every reading that makes the written payment.
+var writtenReading = &secondReading{}
+
+// readingPair represents the readings of a row's first columns that end at one cell. Each field is nil if there is no such reading.
+type readingPair struct{ sameSum, otherSum *secondReading }
+
+// mergeReadings keeps a second reading in preference to writtenReading.
+func (p *readingPair) mergeReadings(other readingPair) {
+	if p.sameSum == nil || other.sameSum != nil && other.sameSum != writtenReading {
+		p.sameSum = other.sameSum
+	}
+	p.otherSum = cmp.Or(other.otherSum, p.otherSum)
+}
+
+// appendValue continues the readings with the next column, whose value is a result of readValue.
+func (p readingPair) appendValue(value *secondReading) readingPair {
+	switch {
+	case value == nil:
+		return readingPair{}
+	case value.difference != 0:
+		return readingPair{otherSum: value}
+	case p.sameSum == writtenReading:
+		p.sameSum = value
+	}
+	return p
+}
+
 // checkSplitValues takes a valid row and its amount, if it has one. The error is a secondReading, preferably one that no total excludes, or errTooManyNumbers.
-func (r *rowRule) checkSplitValues(amount uint64) (err error) {
-	record, stepCount := r.rows.record, -4*len(r.rows.record)
-	canSplit := false
-	for index := 0; index <= r.lastRequiredIndex && r.rows.usedWidth > r.lastRequiredIndex+1 && !canSplit; index++ {
-		canSplit = r.canJoinCell(r.roles[index], index+1)
-	}
-	for lastIndex := r.lastRequiredIndex + 1; canSplit && lastIndex < r.rows.usedWidth; lastIndex++ {
-		if role := r.roles[lastIndex]; role == roleCurrencyOrDate && record[lastIndex] != "" || role == roleRowNumber && isRowNumber(record[lastIndex], r.rowIndex) {
-			break // It is valid in its own column, so no earlier value extends over it.
-		}
-		// The last required value ends at lastIndex, and each earlier one shift cells after its column, back to the split one.
-		var movedAmount, movedOther movedValue
-		shift := lastIndex - r.lastRequiredIndex
-		for index := r.lastRequiredIndex; index >= 0; index-- {
-			role, end := r.roles[index], index+shift
-			start := end
-			for start > index && r.canJoinCell(role, start) {
-				start--
-			}
-			if stepCount += 1 + end - start; stepCount > maxStepCount {
-				return errTooManyNumbers
-			}
-			if text := strings.Join(record[start:end+1], ","); start == index && r.hasSyntax(role, text, true) {
-				reading := r.compareValues(amount, r.moveValue(movedAmount, index, text, roleAmount), r.moveValue(movedOther, index, text, roleKey, roleAccount))
-				if reading != nil && reading.difference == 0 {
-					return *reading
-				} else if reading != nil && err == nil {
-					err = *reading
-				}
-			} else if role == roleDescription {
-				shift = start - index // A quoted cell ends this one, so an earlier value is split too.
-			}
-			if !r.hasSyntax(role, record[end], false) {
-				break
-			}
-			movedAmount, movedOther = r.moveValue(movedAmount, index, record[end], roleAmount), r.moveValue(movedOther, index, record[end], roleKey, roleAccount)
-			if role == roleAmount && end+1 < len(record) && r.canJoinCell(role, end+1) {
-				if joined := record[end] + "," + record[end+1]; slices.Contains(r.options.listMagnitudes(joined), amount) {
-					movedAmount.text = joined // It is split too, and no total excludes it.
-				}
-			}
-		}
-	}
-	return err
-}
-
-// movedValue is the text that a column has in a second reading. The zero value stands for the written one.
-type movedValue struct{ column, text string }
-
-// moveValue returns text for the column at index, if that has one of the roles and another value, and otherwise previous.
-func (r *rowRule) moveValue(previous movedValue, index int, text string, roles ...columnRole) movedValue {
-	if !slices.Contains(roles, r.roles[index]) || text == r.rows.record[index] {
-		return previous
-	}
-	if account, err := parseAccount(text, r.options); err == nil && r.roles[index] == roleAccount {
-		if written, _ := parseAccount(r.rows.record[index], r.options); account == written {
-			return previous
-		}
-	}
-	return movedValue{r.rows.header[index], text}
-}
-
-// compareValues returns nil for a reading that makes the written payment.
-func (r *rowRule) compareValues(amount uint64, movedAmount, movedOther movedValue) *secondReading {
-	if movedAmount.text != "" {
-		reading := &secondReading{column: movedAmount.column, text: strings.Clone(movedAmount.text)}
-		if magnitudes := r.options.listMagnitudes(reading.text); !slices.Contains(magnitudes, amount) {
-			reading.difference = append(magnitudes, 0)[0] - amount
-			return reading
-		}
-		if _, err := parseSpreadsheetAmount(reading.text, r.options.Currency, r.options.DecimalSeparator); err != nil {
-			return reading
-		}
-	}
-	if movedOther.text == "" {
+func (r *rowRule) checkSplitValues(amount uint64) error {
+	maxShift, stepCount := r.findMaxShift(), -4*len(r.rows.record)
+	if maxShift == 0 {
 		return nil
 	}
-	return &secondReading{column: movedOther.column, text: movedOther.text}
+	// pairs[shift] has the readings in which the columns so far have shift more cells than values. Only those up to lastShift exist.
+	pairs, lastShift := make([]readingPair, maxShift+1), 0
+	pairs[0].sameSum = writtenReading
+	for index, role := range r.roles[:r.lastRequiredIndex+1] {
+		if stepCount += 1 + lastShift; role == roleDescription { // It takes any text, and changes no reading.
+			for shift := 1; shift <= min(lastShift+1, maxShift); shift++ {
+				if r.canJoinCell(role, index+shift) {
+					pairs[shift].mergeReadings(pairs[shift-1])
+					lastShift = max(lastShift, shift)
+				}
+			}
+		}
+		for start := lastShift; start >= 0 && role != roleDescription; start-- {
+			previous := pairs[start]
+			pairs[start] = readingPair{}
+			for end := start; previous != (readingPair{}) && end <= maxShift && stepCount <= maxStepCount && (end == start || r.canJoinCell(role, index+end)); end++ {
+				pairs[end].mergeReadings(previous.appendValue(r.readValue(index, r.rows.record[index+start:index+end+1], amount)))
+				lastShift, stepCount = max(lastShift, end), stepCount+end-start
+			}
+		}
+		if stepCount > maxStepCount {
+			return errTooManyNumbers
+		}
+	}
+	var result readingPair
+	for _, pair := range slices.Backward(pairs) {
+		result.mergeReadings(pair)
+	}
+	if result.sameSum != writtenReading {
+		return *result.sameSum
+	} else if result.otherSum != nil {
+		return *result.otherSum
+	}
+	return nil
+}
+
+// findMaxShift returns by how many cells the end of the last required value may follow its column.
+func (r *rowRule) findMaxShift() (maxShift int) {
+	lastRole := r.roles[r.lastRequiredIndex]
+	for index := r.lastRequiredIndex + 1; index < r.rows.usedWidth; index++ {
+		cell := r.rows.record[index]
+		if role := r.roles[index]; role == roleCurrencyOrDate && cell != "" || role == roleRowNumber && isRowNumber(cell, r.rowIndex) {
+			break // It is valid in its own column, so no earlier value extends over it.
+		}
+		if r.canJoinCell(lastRole, index) || r.hasSyntax(lastRole, cell, false) {
+			maxShift = index - r.lastRequiredIndex
+		}
+	}
+	return maxShift
+}
+
+// readValue takes cells as the value of the column at index. It returns nil if they lack its syntax, and writtenReading if they change no payment.
+func (r *rowRule) readValue(index int, cells []string, amount uint64) *secondReading {
+	role, text, written := r.roles[index], strings.Join(cells, ","), r.rows.record[index]
+	if text != written && !r.hasSyntax(role, text, len(cells) > 1 && containsDigit(cells[0])) {
+		return nil
+	} else if text == written || !role.isRequired() {
+		return writtenReading
+	}
+	var difference uint64
+	switch role {
+	case roleAccount:
+		account, err := parseAccount(text, r.options)
+		if writtenAccount, _ := parseAccount(written, r.options); err == nil && account == writtenAccount {
+			return writtenReading
+		}
+	case roleAmount:
+		if magnitudes := r.options.listMagnitudes(text); !slices.Contains(magnitudes, amount) {
+			difference = append(magnitudes, 0)[0] - amount
+		} else if other, err := parseSpreadsheetAmount(text, r.options.Currency, r.options.DecimalSeparator); err == nil && other == amount {
+			return writtenReading
+		}
+	}
+	return &secondReading{r.rows.header[index], strings.Clone(text), difference}
 }
 
 // canJoinCell reports whether the delimiter before the cell at index may be part of a value of role.
@@ -207,7 +236,7 @@ func (r *rowRule) canJoinCell(role columnRole, index int) bool {
 	return (isNumber || role == roleDescription) && !r.rows.isQuoted(index-1) && !r.rows.isQuoted(index)
 }
 
-// hasSyntax disregards --decimal-separator, which a faulty row may violate too. isJoined is set if text continues a valid value.
+// hasSyntax disregards --decimal-separator, which a faulty row may violate too. isJoined is set if text continues a number.
 func (r *rowRule) hasSyntax(role columnRole, text string, isJoined bool) bool {
 	switch role {
 	case roleKey:

@@ -68,8 +68,8 @@ type titleField struct {
 	// text is label and value together, without remarks and without currencyCodes.
 	text, label, value string
 	currencyCodes      []string
-	// writtenText has the cells of label and value, with their remarks.
-	writtenText string
+	// writtenTexts has the cells of label and value, with their remarks, and the currencies beside a total.
+	writtenTexts []string
 	// joinedValue is the longest amount that value and the next cells form. canBeSplit is set if an unquoted comma may be part of the value.
 	joinedValue string
 	canBeSplit  bool
@@ -142,9 +142,12 @@ func listTitleFields(rows *table) (fields []titleField) {
 				source = field.takeValue(source, following)
 			}
 			if exists && !field.hasValue() && (field.kind != labelTotal || containsDigit(below[start].text)) {
-				source = field.takeValue(source, below[start:start+1])
+				if below = below[start:]; len(following) > 0 { // The next cell belongs to the next label.
+					below = below[:1]
+				}
+				source = field.takeValue(source, below)
 			}
-			field.writtenText = line.cells[field.cellIndex] + " " + lines[source.lineIndex].cells[source.cellIndex]
+			field.writtenTexts = append(field.writtenTexts, line.cells[field.cellIndex], lines[source.lineIndex].cells[source.cellIndex])
 			if field.kind == labelStatus && field.value == "" { // A word such as NOK is no currency here.
 				field.value = strings.Join(field.currencyCodes, " ")
 			}
@@ -172,10 +175,16 @@ func (f *titleField) isRowOfLabels(next, below titleField) bool {
 	isWord := unicode.IsLetter(firstCharacter) && len(next.currencyCodes) == 0 &&
 		!isAmountAffix(strings.ToUpper(next.text)) && !getCurrencyNamePattern().MatchString(next.text)
 	if f.kind == labelCurrency {
-		return isWord && isAmountAffix(below.text)
+		isNumericCode := len(below.text) == len("978") && isInteger(below.text)
+		return isWord && (isCurrencyText(strings.ToUpper(below.text)) || isNumericCode || len(below.currencyCodes) > 0)
 	}
 	prefix, number, _ := splitAmount(below.text)
 	return isWord && f.kind != labelStatus && number != "" && isAmountAffix(prefix) // A status may be any word.
+}
+
+// isCurrencyText also accepts a sign and the empty text, which remains of a field with only a code.
+func isCurrencyText(text string) bool {
+	return isAmountAffix(text) || getCurrencyTextPattern().MatchString(text)
 }
 
 func (f *titleField) hasValue() bool {
@@ -185,11 +194,12 @@ func (f *titleField) hasValue() bool {
 // takeValue completes a label from the next texts, and returns the one that has its value, which is initially source.
 func (f *titleField) takeValue(source titleField, texts []titleField) titleField {
 	for _, next := range texts {
-		isCurrencyOfTotal := f.kind == labelTotal && isAmountAffix(next.text)
-		if !isCurrencyOfTotal && (f.hasValue() || next.kind != labelNone && f.kind != labelStatus) { // A status may be any word.
+		// A number after a total may be its rest, as in 12,50,USD.
+		isPartOfTotal := f.kind == labelTotal && (isCurrencyText(next.text) || f.hasValue() && hasNumberSyntax(next.text) && next.currencyCodes == nil)
+		if !isPartOfTotal && (f.hasValue() || next.kind != labelNone && f.kind != labelStatus) { // A status may be any word.
 			break
 		}
-		if f.currencyCodes = append(f.currencyCodes, next.currencyCodes...); !isCurrencyOfTotal {
+		if f.currencyCodes, f.writtenTexts = append(f.currencyCodes, next.currencyCodes...), append(f.writtenTexts, next.text); !isPartOfTotal {
 			f.value, source = next.text, next
 		}
 	}

@@ -12,12 +12,15 @@ import (
 // titlePrefix marks a value of --ignore-column as a label above the header, so that it disables no column's check.
 const titlePrefix = "title:"
 
+const currencyNames = `\b(?:euro|dollar|pound|sterling|franc|franken|yen|yuan|renminbi|rupee|peso|kron(?:a|e|er|or)|z[lł]oty|forint|koruna|lira|r(?:o?u)ble)s?`
+
 var (
 	// getTitleCurrencyPattern matches "in USD" and "(USD)".
 	getTitleCurrencyPattern = compileLazyPattern(`(?i)(amounts? +)?(?:\bin +|\()([a-z]{3})\b`)
 	// getCurrencyNamePattern matches a currency's symbol, or the name of a common one.
-	getCurrencyNamePattern = compileLazyPattern(
-		`(?i)\p{Sc}|\b(?:euro|dollar|pound|sterling|franc|franken|yen|yuan|renminbi|rupee|peso|kron(?:a|e|er|or)|z[lł]oty|forint|koruna|lira|r(?:o?u)ble)s?\b`)
+	getCurrencyNamePattern = compileLazyPattern(`(?i)\p{Sc}|` + currencyNames + `\b`)
+	// getCurrencyTextPattern matches "US Dollar", but not "Sterling Bank".
+	getCurrencyTextPattern = compileLazyPattern(`(?i)^[\pL (.]*` + currencyNames + `\)?$`)
 	// getStateValuePattern tells a status from a region, after the label "State".
 	getStateValuePattern = compileLazyPattern(`(?i)cancel|hold|reject|draft|pending|void|approv|block|delet|stop|suspend`)
 )
@@ -84,7 +87,7 @@ func (b *fileBuilder) checkTitleCurrencies(field titleField) (err error) {
 	for _, code := range field.currencyCodes {
 		err = cmp.Or(err, b.checkCurrency(code))
 	}
-	for _, name := range getCurrencyNamePattern().FindAllString(field.writtenText, -1) {
+	for _, name := range getCurrencyNamePattern().FindAllString(strings.Join(field.writtenTexts, " "), -1) {
 		if len(field.currencyCodes) == 0 && !strings.HasPrefix(strings.ToUpper(name), b.options.Currency.Code) {
 			err = cmp.Or(err, b.checkCurrencyCell(name))
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -69,8 +70,9 @@ func TestSplitTitleTotalConfirmsNoAmount(t *testing.T) {
 			}
 		}
 	}
-	rows := "\n" + noteHeader + "U1,0,1,3500,4711\n"
+	rows := "\n" + noteHeader + "U1,0,1,3500" // It may be cut.
 	checkRefusals(t, newOptions(t), map[string]string{
+		"Total,3500,50 kr" + rows:    "may be cut",
 		"Count,Total\n1,3500" + rows: "", `Total,"3500","1"` + rows: "", "Total,3500.00,1 payment" + rows: "",
 		"Count,Total\n1,3,500.00\n" + csvHeader + "U1,0,1,3500\n": "", "Total,Count\n3500,1\n" + csvHeader + "U1,0,1,3500\n": "",
 	})
@@ -81,6 +83,8 @@ func TestTitleKeepsItsStatusAndCurrency(t *testing.T) {
 		"Status: NOK": "NOK", "Approved,NOK": "NOK", "Status,Count\nNOK,1": "NOK", "Status:": "", "State,ALL": "",
 		"Total ($),12.50": "$", "Total $: 12.50": "$", "Total (€),12.50": "", "Total (net),12.50": "", "Total (Euro),12.50": "",
 		"Total (US Dollar),12.50": "DOLLAR", "Total,12.50 (Swiss francs)": "FRANCS", "Total (pounds),Count\n12.50,1": "POUNDS",
+		"Total,$,12.50": "$", "Total,12.50,£": "£", "Total,12.50,US Dollar": "DOLLAR", "Total,12,50,$": "$", "Total,12,50,USD": "USD",
+		"Total\n12.50,$": "$", "Total\n12.50,USD": "USD", "Total,€,12.50": "", "Total,Euro,12.50": "", "Total,12.50,Sterling Bank": "",
 		"Currency of payments,US Dollar": "DOLLAR", "Currency of payments,Euro": "", "Multi-currency account,Frankfurt": "",
 	} {
 		checkRefusals(t, newOptions(t), map[string]string{title + "\n" + csvHeader + "U1,1,2,12.50\n": expected})
@@ -90,10 +94,10 @@ func TestTitleKeepsItsStatusAndCurrency(t *testing.T) {
 func TestUnknownLabelIsNoValueInARowOfLabels(t *testing.T) {
 	for _, test := range titleCases[:4] {
 		for _, other := range []string{"Bank", "Prepared by", "Approver 2"} {
-			for _, value := range []string{test.validValues[0], test.invalidValues[0]} {
+			for _, value := range slices.Concat(test.validValues, test.invalidValues) {
 				for _, title := range []string{test.labels[0] + ";" + other + "\n" + value + ";Alder", other + ";" + test.labels[0] + "\nAlder;" + value} {
 					err := findRefusal(title+"\n"+strings.ReplaceAll(cleanCSV, ",", ";"), newOptions(t))
-					if isValid := value == test.validValues[0]; (err == nil) != isValid {
+					if isValid := slices.Contains(test.validValues, value); (err == nil) != isValid {
 						t.Errorf("title=%q: error=%v, expected isPaid=%t", title, err, isValid)
 					}
 				}
@@ -103,7 +107,7 @@ func TestUnknownLabelIsNoValueInARowOfLabels(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		"Currency,usd\nEUR\n" + cleanCSV: "USD", "Currency,Dollar\nEUR\n" + cleanCSV: "DOLLAR", "Count,3\n2\n" + cleanCSV: "count=",
 		"Total,USD 1234.57\n1234.57\n" + cleanCSV: "USD", "Count,Prepared by\n5,Alice\n" + cleanCSV: "count=",
-		"State,CANCELLED\n2027\n" + cleanCSV: "CANCELLED",
+		"State,CANCELLED\n2027\n" + cleanCSV: "CANCELLED", "Currency,Rand\nEuro payments\n" + cleanCSV: "RAND",
 	})
 }
 

@@ -156,6 +156,34 @@ func TestOnlyAnIDMarksAMessageAsResaved(t *testing.T) {
 	}
 }
 
+func TestResavedSenderIsNoNewPayment(t *testing.T) {
+	const declaration, member = `<?xml version="1.0" encoding="ISO-8859-1"?>`, "<ClrSysMmbId><ClrSysId>%s</ClrSysId><MmbId>%s</MmbId></ClrSysMmbId>"
+	options := newOptions(t)
+	mapping, err := ReadMapping(strings.NewReader("identifier,account\nDE89370400440532013000,1\nBBBBFRPP,2\n"))
+	requireNoError(t, err)
+	options.Mapping = mapping
+	var uetrs []string
+	for _, sender := range []string{
+		fmt.Sprintf(member, "<Prtry>Süd</Prtry>", "1"), fmt.Sprintf(member, "<Cd>Süd</Cd>", "2"), fmt.Sprintf(member, "", "Süd"),
+		fmt.Sprintf(member, "", "1\u00a0"), "<BICFI>CCCC\u00a0DEFF</BICFI>", "<BIC>DDDD\u00a0DEFF</BIC>",
+	} {
+		element := "<InstgAgt><FinInstnId>" + sender + "</FinInstnId></InstgAgt><DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>"
+		text := declaration + editPacs("<UETR>U1</UETR>", "", formatAgent("InstgAgt", "AAAADEFF"), element)
+		original, err := charmap.ISO8859_1.NewEncoder().String(text)
+		requireNoError(t, err)
+		checkRefusals(t, options, map[string]string{original: "", text: "UTF-8"})
+		for _, saved := range []string{original, text} {
+			file, err := readString(saved, options)
+			requireNoError(t, err)
+			uetrs = append(uetrs, fmt.Sprintf("%.6s", file.Payments[0].UETR))
+		}
+	}
+	// An outbox of 0.4.0 may have either form.
+	if actual, expected := strings.Join(uetrs, " "), "2deb20 bd8f40 bafd30 6bc512 5e322d b756b8 39e00e f95355 b105e1 eb5620 a7b71e 0a2186"; actual != expected {
+		t.Errorf("uetrs=%q, expected %q", actual, expected)
+	}
+}
+
 func TestDeclaredEncodingRestrictsOnlyADerivedUETR(t *testing.T) {
 	for name, entry := range listEntryPoints(t) {
 		for id, isResaved := range map[string]bool{"März": true, "mensilità": true, "M&#228;rz &#321;": false, "&#195;&#164;": false} {

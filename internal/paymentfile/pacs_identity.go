@@ -44,14 +44,15 @@ func appendCanonicalForm(output []byte, element *xmlElement) []byte {
 }
 
 // deriveUETR returns the UETR of a transaction that has none (docs/implementer/payment-encodings.md). sender is
-// the message's identifier, not the account, so that another mapping cannot make a new payment of it.
+// the message's identifier, not the account, so that another mapping cannot make a new payment of it. It sets details.dependsOnEncoding.
 func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) {
 	if date == "" || messageID == "" || details.InstructionID+details.EndToEndID+details.TransactionID == "" {
 		return UETR{}, errors.New("no UETR, expected one, or MsgId, IntrBkSttlmDt and a transaction id from which to derive it")
 	}
-	fields := []string{"puddlewick/1/uetr", sender, date, messageID, details.InstructionID, details.EndToEndID, details.TransactionID}
+	input := strings.Join([]string{"puddlewick/1/uetr", sender, date, messageID, details.InstructionID, details.EndToEndID, details.TransactionID}, "\x00")
+	details.dependsOnEncoding = utf8.RuneCountInString(input) < len(input)
 	// ISO 20022 accepts only the version bits of a random UUID.
-	return UETR(uuid.NewHash(sha256.New(), uuid.Nil, []byte(strings.Join(fields, "\x00")), 4)), nil
+	return UETR(uuid.NewHash(sha256.New(), uuid.Nil, []byte(input), 4)), nil
 }
 
 // errResavedIDs is the Payment.Restriction of a derived UETR whose ids may be UTF-8 although the declaration names another encoding, as
@@ -59,8 +60,8 @@ func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) 
 var errResavedIDs = errors.New("the file has UTF-8 text, which is not the encoding that its XML declaration names and would change a derived UETR; " +
 	"import the original file, or declare UTF-8")
 
-// derivationElements have the free text from which a UETR is derived.
-var derivationElements = []string{"MsgId", "InstrId", "EndToEndId", "TxId"}
+// derivationElements have the free text from which a UETR is derived: the ids, and all that getSenderIdentifier reads.
+var derivationElements = []string{"MsgId", "InstrId", "EndToEndId", "TxId", "BICFI", "BIC", "ClrSysMmbId", "IBAN"}
 
 // utf8Detector receives the bytes of a document before their conversion, which character references and trimming have not changed.
 type utf8Detector struct {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"unicode/utf8"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -44,8 +43,6 @@ func (r *pacsReader) readTransferIdentity(query *xmlQuery, transaction *xmlEleme
 	} else {
 		sender := getSenderIdentifier(query, transaction, r.header)
 		payment.UETR, uetrError = deriveUETR(sender, cmp.Or(date, r.getCreationDate()), r.builder.file.MessageID, details)
-		text := r.builder.file.MessageID + details.InstructionID + details.EndToEndID + details.TransactionID
-		details.dependsOnEncoding = utf8.RuneCountInString(text) < len(text)
 	}
 	payment.Sender, senderError = resolveParty(query, senderRole, transaction, r.header, r.builder.options)
 	payment.Recipient, recipientError = resolveParty(query, recipientRole, transaction, r.header, r.builder.options)

@@ -71,12 +71,14 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 	if len(builder.errors) > 0 {
 		return nil
 	}
-	if hasTotal || options.ExpectedTotal != nil { // Read compares the latter afterwards.
+	if options.ExpectedTotal != nil { // Read compares it afterwards.
 		checker.confirmAmounts()
 	}
 	payments := builder.file.Payments
 	for _, uncertain := range checker.uncertainAmounts {
-		payments[uncertain.paymentIndex].Restriction = cmp.Or(payments[uncertain.paymentIndex].Restriction, uncertain.restriction)
+		if !hasTotal || uncertain.difference != 0 { // A title's total excludes only a cut, because the errors of split rows can cancel.
+			payments[uncertain.paymentIndex].Restriction = cmp.Or(payments[uncertain.paymentIndex].Restriction, uncertain.restriction)
+		}
 	}
 	for index := range payments {
 		payments[index].Restriction = cmp.Or(restriction, payments[index].Restriction)
