@@ -1,4 +1,4 @@
-# 1580: a lost file is not noticed while a slow archive fills a gap (open)
+# 1580: a lost file is not noticed while a slow archive fills a gap
 
 Found by an independent test of the archive's fixes (model-labelled). It is the rest of [1562](bug-1562-gap-waited-for-a-slow-archive.md), which names a damaged recent file too.
 
@@ -11,3 +11,9 @@ The export writes 11 more files in 21 s and logs nothing about the lost one. The
 **Cause.** `repairFromNodes` replaces only the files that the manifest marks as damaged. After the start, only `scrubFiles` marks one, and it runs in `repairFromAllSources`, after `completeArchive` has read the slow archive.
 
 **0.4.0** does not get that far: it writes no new file during that repair (1517).
+
+**Fix.** `scrubFiles` runs before `repairFromNodes`, in its goroutine, which waits for no other archive.
+
+**Test.** `TestFollowReplacesALostFileWhileASlowArchiveFillsAGap` fails without the fix. Its script passes.
+
+**Cost.** A repair from the nodes starts after up to 256 MiB are read. That was not timed.

@@ -1,4 +1,4 @@
-# 1581: one bad or unreachable manifest fails an audit beside an intact archive (open)
+# 1581: one bad or unreachable manifest fails an audit beside an intact archive
 
 Found by an independent test of the archive's fixes (model-labelled). It is the rest of [1567](bug-1567-forged-archive-failed-an-audit.md).
 
@@ -13,3 +13,9 @@ Found by an independent test of the archive's fixes (model-labelled). It is the 
 **Cause.** `RunArchive` returns any error of `GetManifests`, although that also returns the readable manifests. It selects `latest`, with its handoffs and its end, once, outside `tryLocations`.
 
 **0.4.0** has all three.
+
+**Fix.** `findLastProvedHeader` takes the latest end of a readable manifest that some location's record and some manifest's handoffs prove. An unreadable manifest is reported only if there is no such end, or a gap before it.
+
+**Test.** `TestArchiveAuditUsesTheIntactManifest` fails without the fix, for a cut manifest, one without handoffs and one with a forged end. Its script passes.
+
+**Cost.** If only the longer archive is bad, the audit succeeds up to the end of the shorter one, whose slot it prints. `archive verify` checks one location. A gap is reported after the genesis is hashed, and no longer before.

@@ -1,4 +1,4 @@
-# 1582: a server that fails for every block file holds a search for all of them (open)
+# 1582: a server that fails for every block file holds a search for all of them
 
 Found by an independent test of the archive's fixes (model-labelled). The fix of [1566](bug-1566-unavailable-file-hid-other-transfers.md) has caused it.
 
@@ -11,3 +11,9 @@ It requests all 62 files, one after another, and answers after 62 s. If the mani
 **Cause.** `FindTransfer` limits only the failures with `errNoProgress`. After any other it reads the manifest again and continues, and a failed file never ends the bisection.
 
 **0.4.0** answers after 3 failed requests, in 3 s.
+
+**Fix.** One limit replaces the count of timeouts: a search leaves a location once its failed requests, after the first, have taken 5 s. A count of all failures was rejected by reasoning, because a few files with a quick 403 would bring back 1566. A missing or damaged file still does not count.
+
+**Test.** `TestSearchLimitsTheTimeOfFailedRequests` fails without the fix. Its script passes.
+
+**Cost.** If the only location has several slowly failing files, the answer can be `inconclusive` for a transfer in an intact one.

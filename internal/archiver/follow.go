@@ -11,14 +11,15 @@ import (
 )
 
 // FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
-// Repairs from the nodes, and those from every source, each have a goroutine. So a large, slow or forged archive delays no block that
-// the nodes will prune.
+// Scrubbing with the repairs from the nodes, and the repairs from every source, each have a goroutine. So a large, slow or forged
+// archive delays no block that the nodes will prune.
 func (e *Exporter) FollowChain(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	requestFullRepair := e.startWorker(ctx, &workers, e.repairFromAllSources)
 	requestNodeRepair := e.startWorker(ctx, &workers, func(ctx context.Context) error {
 		defer requestFullRepair() // Started together, both would download the same blocks.
+		e.directory.scrubFiles(ctx, followScrubBytes)
 		return e.repairFromNodes(ctx)
 	})
 	for isPending := true; ctx.Err() == nil; {
@@ -78,7 +79,6 @@ func (e *Exporter) repairFromAllSources(ctx context.Context) error {
 	if err := e.GetStatus().CheckComplete(); err != nil && ctx.Err() == nil {
 		e.options.Logger.Error("history is missing", "error", err)
 	}
-	e.directory.scrubFiles(ctx, followScrubBytes)
 	return err
 }
 

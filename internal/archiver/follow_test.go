@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,4 +53,34 @@ func TestFollowRepairsANewGapBeforeTheNodePrunesIt(t *testing.T) {
 	if len(status.Gaps) > 0 {
 		t.Errorf("status=%+v, expected no gap", status)
 	}
+}
+
+func TestFollowReplacesALostFileWhileASlowArchiveFillsAGap(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	otherPath := filepath.Join(t.TempDir(), "other")
+	f.advanceSlots(52)
+	f.requireExport(otherPath)
+	f.pruneBefore(f.GetFinalizedPosition().GetSlot() - fileSlots)
+	synctest.Test(t, func(t *testing.T) {
+		f.t, f.archiveTransport = t, archiveServer(func(string) time.Duration { return 5 * time.Second })
+		f.advanceSlots(2 * fileSlots)
+		exporter, err := f.openExporter(f.path, archiveServerURL+otherPath)
+		f.requireNoError(err)
+		defer exporter.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		var follower sync.WaitGroup
+		follower.Go(func() { exporter.FollowChain(ctx) })
+		defer time.Sleep(time.Minute) // A shared request outlives its callers.
+		defer follower.Wait()
+		defer cancel()
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		lostPath := filepath.Join(f.path, f.getFileName(len(f.readManifest().Files)-1))
+		f.requireNoError(os.Remove(lostPath))
+		f.advanceSlots(fileSlots)
+		time.Sleep(20 * time.Second)
+		if _, err := os.Stat(lostPath); err != nil || len(exporter.GetStatus().Gaps) == 0 {
+			t.Errorf("error=%v status=%+v, expected a replaced file before the old gap is filled", err, exporter.GetStatus())
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -16,8 +17,9 @@ import (
 // An entry is the sender (4 bytes), the count of its transfers (4) and the nonce of the first (8).
 const senderEntryBytes = 16
 
-// maxSkippedTimeouts silent files are skipped by one search. Each takes a progressTimeout, during which no other location is asked.
-const maxSkippedTimeouts = 1
+// maxFailureDuration limits a search's failed requests to one location, after the first, which may take a progressTimeout.
+// No other location is asked meanwhile.
+const maxFailureDuration = 5 * time.Second
 
 // nonceRange is a sender's transfers in one file. Their nonces are consecutive.
 type nonceRange struct {
@@ -91,21 +93,24 @@ type IncludedTransfer struct {
 func (a *Archive) FindTransfer(ctx context.Context, sender, nonce uint64) (IncludedTransfer, error) {
 	return querySources(ctx, a, func(s *source, manifest *Manifest) (IncludedTransfer, error) {
 		var failure error
-		timeoutCount := 0
+		var failureDuration time.Duration
+		hasFailedRequest := false
 		for low, high := 0, len(manifest.Files); low < high; {
 			middle := (low + high) / 2
 			next := middle
 			var nonces nonceRange
 			for ; next < high && nonces.count == 0 && ctx.Err() == nil; next++ {
+				startTime := time.Now()
 				err := s.visitContent(ctx, manifest.Files[next], func(content storedFile) (err error) {
 					nonces, err = findSender(content, sender)
 					return err
 				})
-				if errors.Is(err, errNoProgress) {
-					timeoutCount++
-				}
 				if err != nil && !IsFileFailure(err) { // It concerns one file if the manifest is still readable.
-					if _, manifestError := s.refreshManifest(ctx); manifestError != nil || timeoutCount > maxSkippedTimeouts {
+					_, manifestError := s.refreshManifest(ctx)
+					if hasFailedRequest {
+						failureDuration += time.Since(startTime)
+					}
+					if hasFailedRequest = true; manifestError != nil || failureDuration > maxFailureDuration {
 						return IncludedTransfer{}, err
 					}
 				}
