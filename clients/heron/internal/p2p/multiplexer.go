@@ -95,9 +95,11 @@ func (c *meteredConnection) OpenStream(ctx context.Context) (network.MuxedStream
 	if err != nil {
 		return nil, err
 	}
-	metered := newMeteredStream(stream, c.usage)
-	c.usage.chargeOpenedStream(metered)
-	return metered, nil
+	entry, isAdmitted := c.usage.adoptStream(getStreamID(stream), stream, false)
+	if !isAdmitted {
+		return nil, net.ErrClosed
+	}
+	return streamHandle{c.usage, entry}, nil
 }
 
 // AcceptStream applies maxStreamsPerConnection. If yamux did, the streams that it refuses would stay charged.
@@ -107,10 +109,13 @@ func (c *meteredConnection) AcceptStream() (network.MuxedStream, error) {
 		if err != nil {
 			return nil, err
 		}
-		metered := newMeteredStream(stream, c.usage)
-		if c.usage.acceptStream(metered) {
-			return metered, nil
+		switch entry, isAdmitted := c.usage.adoptStream(getStreamID(stream), stream, true); {
+		case isAdmitted:
+			return streamHandle{c.usage, entry}, nil
+		case entry == nil:
+			return nil, net.ErrClosed
+		default:
+			_ = streamHandle{c.usage, entry}.Reset()
 		}
-		_ = metered.Reset()
 	}
 }

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -86,10 +87,24 @@ func TestUnreadStreamsCloseOnlyTheLargestConnectionOfTheirAccount(t *testing.T) 
 		waiting, err := small.AcceptStream()
 		fixture.CheckError(t, err)
 		_ = small.Close()
-		if stream.(*meteredStream).inner.Load() != nil || waiting.(*meteredStream).inner.Load() != nil {
+		if stream.(streamHandle).entry.stream != nil || waiting.(streamHandle).entry.stream != nil {
 			t.Error("a stream that is no longer charged keeps its buffer, expected it to be dropped")
 		}
 	})
+}
+
+// A peer may use a stream id again once its stream has ended.
+func TestReleasedHandleDoesNotReachALaterStreamWithItsID(t *testing.T) {
+	type unusedStream struct{ network.MuxedStream }
+	budget := newTransportBudget()
+	connection := budget.addConnection(types.EdKey{}, socket.ParseSource("192.0.2.1:1"), nil)
+	entry, _ := connection.adoptStream(1, unusedStream{}, true)
+	connection.releaseStream(entry)
+	connection.adoptStream(1, unusedStream{}, true)
+	released := streamHandle{connection, entry}
+	if _, err := released.Read(make([]byte, 1)); !errors.Is(err, network.ErrReset) || released.Close() != nil || budget.getUsage(1).Bytes != streamCostBytes {
+		t.Fatalf("error=%v with usage=%d bytes, expected a reset and the later stream's bytes", err, budget.getUsage(1).Bytes)
+	}
 }
 
 func TestIncompleteSessionFrameIsCharged(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/libp2p/go-libp2p/core/network"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -52,11 +54,12 @@ type connectionUsage struct {
 }
 
 type streamUsage struct {
+	id uint32
 	// bufferBytes is the memory that holds unreadBytes.
 	unreadBytes, bufferBytes int64
 	isAccepted               bool
-	// owner is nil until the stream is accepted or opened.
-	owner *meteredStream
+	// stream is nil until it is accepted or opened, and again once it is released.
+	stream network.MuxedStream
 }
 
 func newTransportBudget() *transportBudget {
@@ -129,10 +132,8 @@ func (b *transportBudget) enforceLimit(account uint64) {
 
 func (b *transportBudget) removeConnection(c *connectionUsage) {
 	c.addCost(-c.costBytes)
-	for _, stream := range c.streams {
-		if stream.owner != nil {
-			stream.owner.inner.Store(nil)
-		}
+	for _, entry := range c.streams {
+		entry.stream = nil
 	}
 	c.streams = nil
 	b.connections[c.key] = slices.DeleteFunc(b.connections[c.key], func(other *connectionUsage) bool { return other == c })
@@ -158,7 +159,7 @@ func (c *connectionUsage) addCost(byteCount int64) {
 
 func (c *connectionUsage) addStream(id uint32) {
 	if c.streams != nil && c.streams[id] == nil {
-		c.streams[id] = new(streamUsage)
+		c.streams[id] = &streamUsage{id: id}
 		c.addCost(streamCostBytes)
 	}
 }
@@ -182,47 +183,49 @@ func (c *connectionUsage) chargeFrame(id uint32, isSYN bool, dataBytes int64) (i
 	return c.streams != nil
 }
 
-func (c *connectionUsage) chargeOpenedStream(opened *meteredStream) {
+// adoptStream gives a stream to its entry. It returns nil if the connection is released. isAdmitted is false then,
+// and for a peer's stream past maxStreamsPerConnection.
+func (c *connectionUsage) adoptStream(id uint32, stream network.MuxedStream, isInbound bool) (entry *streamUsage, isAdmitted bool) {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	c.addStream(opened.id)
-	if stream := c.streams[opened.id]; stream != nil {
-		stream.owner = opened
+	c.addStream(id)
+	entry = c.streams[id]
+	if entry == nil {
+		return nil, false
 	}
+	entry.stream, entry.isAccepted = stream, isInbound && c.acceptedCount < maxStreamsPerConnection
+	if entry.isAccepted {
+		c.acceptedCount++
+	}
+	return entry, entry.isAccepted || !isInbound
 }
 
-// acceptStream reports whether the peer's stream is within maxStreamsPerConnection.
-func (c *connectionUsage) acceptStream(accepted *meteredStream) bool {
+func (c *connectionUsage) findStream(entry *streamUsage) network.MuxedStream {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	stream := c.streams[accepted.id]
-	if stream == nil || c.acceptedCount == maxStreamsPerConnection {
-		return false
-	}
-	stream.isAccepted, stream.owner = true, accepted
-	c.acceptedCount++
-	return true
+	return entry.stream
 }
 
-func (c *connectionUsage) releaseBytes(id uint32, byteCount int64) {
+func (c *connectionUsage) releaseBytes(entry *streamUsage, byteCount int64) {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	if stream := c.streams[id]; stream != nil && stream.unreadBytes > 0 {
-		byteCount = min(byteCount, stream.unreadBytes)
-		bufferBytes := stream.bufferBytes * byteCount / stream.unreadBytes
-		stream.unreadBytes -= byteCount
-		stream.bufferBytes -= bufferBytes
+	if entry.stream != nil && entry.unreadBytes > 0 {
+		byteCount = min(byteCount, entry.unreadBytes)
+		bufferBytes := entry.bufferBytes * byteCount / entry.unreadBytes
+		entry.unreadBytes -= byteCount
+		entry.bufferBytes -= bufferBytes
 		c.addCost(-bufferBytes)
 	}
 }
 
-func (c *connectionUsage) releaseStream(id uint32) {
+func (c *connectionUsage) releaseStream(entry *streamUsage) {
 	c.budget.mutex.Lock()
 	defer c.budget.mutex.Unlock()
-	if stream := c.streams[id]; stream != nil {
-		delete(c.streams, id)
-		c.addCost(-streamCostBytes - stream.bufferBytes)
-		if stream.isAccepted {
+	if entry.stream != nil {
+		entry.stream = nil
+		delete(c.streams, entry.id)
+		c.addCost(-streamCostBytes - entry.bufferBytes)
+		if entry.isAccepted {
 			c.acceptedCount--
 		}
 	}
