@@ -137,6 +137,33 @@ func TestChunksAreRequestedFromPeersThatConnectLater(t *testing.T) {
 	})
 }
 
+// SYNC-FETCH-3, step 6: a cancelled request has used the link for nothing.
+func TestLaterPeersCancelNoChunksOnASlowDownlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+		server := newTestNode(t, network, chain.Options{}, network.ExtendChain(network.Genesis, 21, true, network.MakeTransfers(1, nil, 1, 5)...))
+		var stepCounts []int64
+		for _, laterPeerCount := range []byte{0, 3} {
+			n := newSlowLinkNode(t, network, wire.RequestChunks, server, server, server, server)
+			n.downlinkStepDuration = slowStepDuration
+			n.announcePeer(0)
+			for index := range laterPeerCount {
+				time.AfterFunc(time.Duration(index+1)*4*time.Second, func() { n.announcePeer(index + 1) })
+			}
+			task, _ := n.Sync.NextTask()
+			n.Sync.CompleteTask(task, n.Fetcher.RunTask(t.Context(), task))
+			if n.Chain.GetView().Finalized.Header.GetSlot() == 0 {
+				t.Fatalf("no checkpoint with %d later peers", laterPeerCount)
+			}
+			stepCounts = append(stepCounts, n.stepCount.Load())
+		}
+		t.Log(stepCounts)
+		if 4*stepCounts[1] > 5*stepCounts[0] {
+			t.Fatalf("the link carried %d steps with later peers, expected at most a quarter more than the %d without", stepCounts[1], stepCounts[0])
+		}
+	})
+}
+
 // SYNC-FETCH-3, step 6: only the slow peer has the block and the state of its anchor.
 func TestSlowDownloadChangesToALaterAnchor(t *testing.T) {
 	for name, kind := range map[string]byte{"block": wire.RequestAncestors, "chunks": wire.RequestChunks} {

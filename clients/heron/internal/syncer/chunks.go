@@ -24,8 +24,6 @@ const (
 type chunkDownload struct {
 	*Fetcher
 	target *download
-	// restartCount counts the rounds that were ended for further peers.
-	restartCount int
 	// failedPeers take no part in later rounds.
 	failedPeers sync.Map
 	// savedRoots keeps two copies of a chunk from being written to one file at once.
@@ -43,6 +41,11 @@ type chunkRound struct {
 	hedgeWinner atomic.Pointer[Peer]
 	// stallShift counts the doublings of stallTimer's duration.
 	stallShift atomic.Int64
+	// requests holds the indices of each request that no worker has taken. workerCount workers are running.
+	requests    chan []int
+	workerCount atomic.Int64
+	// peersAdded asks for a hedged request without a stall, since new peers may be faster than the open requests.
+	peersAdded chan struct{}
 	// cancel ends the round.
 	cancel context.CancelFunc
 }
@@ -78,55 +81,58 @@ func (d *chunkDownload) listServers() []Peer {
 func (d *chunkDownload) runRound(ctx context.Context, peers []Peer, missing []int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	round := &chunkRound{chunkDownload: d, stallTimer: time.NewTimer(d.machine.getFrameTimeout()), cancel: cancel}
-	defer round.stallTimer.Stop()
-	requestsPerPeer := min(maxChunkRequests/len(peers), maxChunkRequestsPerPeer)
-	requestLength := min(max(len(missing)/(len(peers)*requestsPerPeer), 1), wire.MaxChunksPerRequest)
-	requests := make(chan []int, len(missing))
-	for indices := range slices.Chunk(missing, requestLength) {
-		requests <- indices
+	round := &chunkRound{
+		chunkDownload: d, stallTimer: time.NewTimer(d.machine.getFrameTimeout()), requests: make(chan []int, len(missing)),
+		peersAdded: make(chan struct{}, 1), cancel: cancel,
 	}
-	close(requests)
-	var workers []func()
-	var runningCount atomic.Int64
+	defer round.stallTimer.Stop()
+	workers := round.newWorkers(ctx, peers)
+	for indices := range slices.Chunk(missing, min(max(len(missing)/len(workers), 1), wire.MaxChunksPerRequest)) {
+		round.requests <- indices
+	}
+	close(round.requests)
+	d.network.RunParallel(append(workers, func() { round.hedgeStalledRequests(ctx) }, func() { round.addLaterPeers(ctx, peers) }))
+}
+
+// newWorkers divides the unused share of maxChunkRequests among peers, each of which gets at least one. The last worker ends the round.
+func (r *chunkRound) newWorkers(ctx context.Context, peers []Peer) (workers []func()) {
+	requestsPerPeer := min(max((maxChunkRequests-int(r.workerCount.Load()))/len(peers), 1), maxChunkRequestsPerPeer)
 	for _, peer := range slices.Repeat(peers, requestsPerPeer) {
-		runningCount.Add(1)
+		r.workerCount.Add(1)
 		workers = append(workers, func() {
-			round.fetchQueued(&server{Fetcher: d.Fetcher, ctx: ctx, peer: peer}, requests)
-			if runningCount.Add(-1) == 0 {
-				cancel()
+			r.fetchQueued(&server{Fetcher: r.Fetcher, ctx: ctx, peer: peer})
+			if r.workerCount.Add(-1) == 0 {
+				r.cancel()
 			}
 		})
 	}
-	d.network.RunParallel(append(workers, func() {
-		defer cancel()
-		round.hedgeStalledRequests(ctx)
-	}, func() {
-		defer cancel()
-		d.waitForFurtherPeers(ctx, peers)
-	}))
+	return workers
 }
 
-// waitForFurtherPeers returns when a new round would have more peers than are left of peers, or ctx ends. A
-// restart discards the partial chunks, so the interval of the check doubles with each one.
-func (d *chunkDownload) waitForFurtherPeers(ctx context.Context, peers []Peer) {
+// addLaterPeers gives workers to servers that are not among joined, until ctx ends. The open requests continue:
+// a cancelled response that its server has already queued would occupy the node's link for nothing.
+func (r *chunkRound) addLaterPeers(ctx context.Context, joined []Peer) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(d.machine.getFrameTimeout() << d.restartCount):
+		case <-time.After(r.machine.getFrameTimeout()):
 		}
-		servers := d.listServers()
-		remainingPeers := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !slices.Contains(servers, peer) })
-		if len(remainingPeers) < min(len(servers), maxChunkPeers) {
-			d.restartCount++
+		servers := r.listServers()
+		added := slices.DeleteFunc(slices.Clone(servers), func(peer Peer) bool { return slices.Contains(joined, peer) })
+		if count := min(len(added), maxChunkPeers-(len(servers)-len(added))); count > 0 {
+			select {
+			case r.peersAdded <- struct{}{}:
+			default:
+			}
+			r.network.RunParallel(append(r.newWorkers(ctx, added[:count]), func() { r.addLaterPeers(ctx, slices.Concat(joined, added[:count])) }))
 			return
 		}
 	}
 }
 
-func (r *chunkRound) fetchQueued(source *server, requests <-chan []int) {
-	for indices := range requests {
+func (r *chunkRound) fetchQueued(source *server) {
+	for indices := range r.requests {
 		missing := r.target.chunks.ListMissing()
 		indices = slices.DeleteFunc(slices.Clone(indices), func(index int) bool { return !slices.Contains(missing, index) })
 		if len(indices) > 0 && r.fetchChunks(source, indices) != nil {
@@ -136,7 +142,7 @@ func (r *chunkRound) fetchQueued(source *server, requests <-chan []int) {
 	r.idlePeers.Store(source.peer, true)
 }
 
-// hedgeStalledRequests asks other members for the missing chunks whenever none arrives, until ctx ends (SYNC-FETCH-3).
+// hedgeStalledRequests asks other members for the missing chunks whenever none arrives or peers are added, until ctx ends (SYNC-FETCH-3).
 // The node's own link may be the bottleneck. So it starts with one chunk and doubles that
 // count while it outpaces the workers, and otherwise doubles the stall's duration.
 func (r *chunkRound) hedgeStalledRequests(ctx context.Context) {
@@ -146,6 +152,7 @@ func (r *chunkRound) hedgeStalledRequests(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-r.stallTimer.C:
+		case <-r.peersAdded:
 		}
 		for count := 1; r.hedgeLastChunks(ctx, count); count = min(2*count, wire.MaxChunksPerRequest) {
 			r.stallShift.Store(0)
