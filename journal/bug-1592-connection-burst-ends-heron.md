@@ -1,4 +1,4 @@
-# 1592: a burst of idle connections ends a heron that has few descriptors (open)
+# 1592: a burst of idle connections ends a heron that has few descriptors
 
 Found by an independent test of descriptor limits (model-labelled). The fix of [1284](bug-1284-heron-reader-descriptors.md) does not cover it.
 
@@ -15,3 +15,9 @@ heron reaches 1,024 descriptors and exits with `store in ...: too many open file
 **Cause,** from the code. The table of unauthenticated connections forgets an evicted connection at once, but leaves the close to a timer, which runs in another goroutine. The accept loops do not wait for it. So the evicted connections that are still open have no limit. The store's next open then fails, which is fatal.
 
 **0.4.0 has it too** (1 of 1, after 33 s).
+
+**Fix.** `PendingTable.Add` closes the evicted connection before it returns, so an accept loop cannot get ahead of its evictions. A dismissed peer's connection, whose close first writes to that peer, is still closed in the background.
+
+**Test.** `TestEvictedConnectionIsClosedBeforeAddReturns` failed before. In one run of the steps above heron survived all 70 s, with at most 556 descriptors.
+
+**Cost.** During a burst, each accept waits for one close. That was not timed.

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"time"
 
@@ -140,10 +141,18 @@ func (n *Network) dismissExcessPeer(newMember uint64) {
 		dismissed.info.isDismissed = true
 		dismissed.mutex.Unlock()
 		for _, connection := range n.host.Network().ConnsToPeer(ToPeerID(dismissed.key)) { // They count toward that limit (NET-TRANSPORT-3).
-			n.pending.Add(connection.RemoteMultiaddr().String(), getSource(connection), connection)
+			n.pending.Add(connection.RemoteMultiaddr().String(), getSource(connection), backgroundCloser{connection})
 		}
 		time.AfterFunc(dismissalDelay, func() { n.sendGoodbye(dismissed, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
 	}
+}
+
+// backgroundCloser keeps a connection whose Close first writes to its peer from blocking the accept loop.
+type backgroundCloser struct{ connection io.Closer }
+
+func (c backgroundCloser) Close() error {
+	go c.connection.Close()
+	return nil
 }
 
 func (n *Network) getInboundLimit() int {

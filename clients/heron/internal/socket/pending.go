@@ -44,6 +44,7 @@ type PendingTable struct {
 }
 
 type pendingConnection struct {
+	io.Closer
 	source Source
 	// timer closes the connection.
 	timer *time.Timer
@@ -54,14 +55,21 @@ func NewPendingTable() *PendingTable {
 	return &PendingTable{connections: bounded.NewMap[string, *pendingConnection](FitDescriptorLimit(maxPendingConnections, PendingShare))}
 }
 
-// Add closes connection unless Remove is called in time with the same remote address.
+// Add closes connection unless Remove is called in time with the same remote address. It returns only when the
+// connection that it evicts is closed, so that an accept loop cannot exceed its share of the descriptors.
 func (t *PendingTable) Add(remoteAddress string, source Source, connection io.Closer) {
+	if evicted := t.insertConnection(remoteAddress, source, connection); evicted != nil {
+		_ = evicted.Close()
+	}
+}
+
+func (t *PendingTable) insertConnection(remoteAddress string, source Source, connection io.Closer) (evicted *pendingConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.connections.IsFull() {
-		t.evictConnection()
+		evicted = t.evictConnection()
 	}
-	added := &pendingConnection{source: source}
+	added := &pendingConnection{Closer: connection, source: source}
 	added.timer = time.AfterFunc(authenticationTimeout, func() {
 		_ = connection.Close()
 		t.mutex.Lock()
@@ -71,9 +79,10 @@ func (t *PendingTable) Add(remoteAddress string, source Source, connection io.Cl
 		}
 	})
 	t.connections.Put(remoteAddress, added)
+	return evicted
 }
 
-func (t *PendingTable) evictConnection() {
+func (t *PendingTable) evictConnection() *pendingConnection {
 	counts, maxCount := map[Source]int{}, 0
 	for _, pending := range t.connections.All() {
 		counts[pending.source]++
@@ -82,10 +91,11 @@ func (t *PendingTable) evictConnection() {
 	for address, pending := range t.connections.All() {
 		if counts[pending.source] == maxCount {
 			t.connections.Delete(address)
-			pending.timer.Reset(0)
-			return
+			pending.timer.Stop()
+			return pending
 		}
 	}
+	return nil
 }
 
 // Remove forgets a connection that is authenticated or closed.

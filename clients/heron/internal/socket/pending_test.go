@@ -35,3 +35,16 @@ func TestSourceDisplacesOnlyItsOwnConnections(t *testing.T) {
 		}
 	})
 }
+
+// NET-TRANSPORT-1: an accept loop cannot get ahead of the evictions, so the open descriptors stay within the share.
+func TestEvictedConnectionIsClosedBeforeAddReturns(t *testing.T) {
+	table, connections, limit := NewPendingTable(), new(closeCounter), FitDescriptorLimit(maxPendingConnections, PendingShare)
+	for index := range 2 * limit {
+		address := fmt.Sprintf("192.0.2.1:%d", index)
+		table.Add(address, ParseSource(address), connections)
+		defer table.Remove(address)
+		if openCount := index + 1 - int(connections.Load()); openCount > limit {
+			t.Fatalf("open connection count=%d, expected at most %d", openCount, limit)
+		}
+	}
+}
