@@ -32,7 +32,7 @@ The second row is the run-time fallback, and shows that it costs nothing. With v
 
 **Wrong guess.** Counting instructions predicted 2.6 µs a signature; the first measurement, loaded, gave 4.9 at 2,000. The generated multiplication has 110 multiplies and 107 additions as planned, but also 110 moves, 84 of which touch the stack.
 
-**Not tried.** Four lanes with AVX2, and SHA-512 in lanes.
+**Not tried.** SHA-512 in lanes.
 
 ## Doubles instead of integers
 
@@ -50,6 +50,21 @@ A field element is now twelve doubles of 21.25 bits that carry their own scale, 
 The timings are only indicative. AMD was not measured again, and may gain nothing. The vector build is now limited to Go 1.26, the only version on which the new operations were compiled.
 
 **Wrong guess.** A loop with twelve accumulators was no faster than the integers (about 150 ns a multiplication), because the compiler moved all loads to the top and spilled them. Two unrolled halves with one load a line take 70 to 80 ns; three thirds take about 83.
+
+## Four lanes with AVX2
+
+Hosts without AVX-512 used the portable verifier, and that set their capacity. The generator now writes each kernel twice. The AVX2 one handles four of a vector's eight lanes and is called twice, so the buckets, the windows and the argument for exactness are shared. Only the transposes and the choice of a sign differ. `TestNarrowerKernels` runs the tests with each width, and a disassembly showed no EVEX instruction outside the AVX-512 kernels.
+
+| µs a signature with `GODEBUG=cpu.avx512f=off`, three alternating runs on a loaded 2.8 GHz Xeon | Portable | AVX2 |
+|---|---|---|
+| 24 | 25.5, 24.9, 24.4 | 28.3, 22.3, 20.2 |
+| 125 | 17.9, 24.5, 17.1 | 12.2, 12.8, 12.5 |
+| 2,000 | 11.8, 10.8, 11.0 | 7.5, 8.2, 8.4 |
+| 20,000 | 10.3, 10.8, 11.3 | 7.7, 7.3, 7.5 |
+
+No processor that really lacks AVX-512 was measured. With 8 signatures AVX2 lost, 37 µs against 31, so it starts at 32 terms. With AVX-512, 2,000 signatures took 7.0, 6.8 and 6.6 µs before, and 7.2, 6.1 and 6.6 after.
+
+The windows' sums are now combined without the library, which checked each against the curve equation. That took 8 signatures from 35.5, 33.6 and 33.8 µs to 37.8, 30.6 and 30.2, and is not measurable from 24 on.
 
 ## Where batches are small
 

@@ -109,14 +109,12 @@ func sumTermsPortable(terms []term, shortCount int) *edwards25519.Point {
 
 // combineWindows returns the sum of 2^(i*windowBits)*windowSums[i].
 func combineWindows(windowSums []extendedPoint, windowBits uint) *edwards25519.Point {
-	total := edwards25519.NewIdentityPoint()
-	for window := len(windowSums) - 1; window >= 0; window-- {
-		for range windowBits {
-			total.Double(total)
-		}
-		total.Add(total, windowSums[window].toLibraryPoint(new(edwards25519.Point)))
+	total := windowSums[len(windowSums)-1]
+	for window := len(windowSums) - 2; window >= 0; window-- {
+		total.doubleRepeatedly(windowBits)
+		total.addPoint(&windowSums[window])
 	}
-	return total
+	return total.toLibraryPoint(new(edwards25519.Point))
 }
 
 // sumBuckets sets sum to the sum of (i+1)*buckets[i].

@@ -82,6 +82,25 @@ func (p *extendedPoint) addPoint(q *extendedPoint) {
 	p.completeAddition(&a, &b, &c, &d, false)
 }
 
+// doubleRepeatedly multiplies p by 2^count with the dbl-2008-hwcd formulas, in which only the last doubling needs T.
+func (p *extendedPoint) doubleRepeatedly(count uint) {
+	var xx, yy, e, f, g, h field.Element
+	for range count {
+		xx.Square(&p.x)
+		yy.Square(&p.y)
+		f.Square(&p.z)
+		e.Square(e.Add(&p.x, &p.y))
+		h.Add(&xx, &yy)
+		g.Subtract(&xx, &yy)
+		e.Subtract(&h, &e)
+		f.Add(f.Add(&f, &f), &g)
+		p.x.Multiply(&e, &f)
+		p.y.Multiply(&g, &h)
+		p.z.Multiply(&f, &g)
+	}
+	p.t.Multiply(&e, &h)
+}
+
 // completeAddition is the second half of the add-2008-hwcd-3 formulas.
 func (p *extendedPoint) completeAddition(a, b, c, d *field.Element, isCNegated bool) {
 	var e, difference, sum, h field.Element

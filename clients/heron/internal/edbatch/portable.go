@@ -8,7 +8,7 @@ import (
 )
 
 // Building with GOEXPERIMENT=simd replaces this file with vector.go, which verifies about twice
-// as fast on processors with AVX-512 (journal/heron-ed25519.md). It is off in a plain
+// as fast on processors with AVX2 or AVX-512 (journal/heron-ed25519.md). It is off in a plain
 // `go build` only because Go offers simd/archsimd as an experiment; turn it on for every release.
 // That API is unstable, so Go 1.27 and later use this file until vector.go has been checked there.
 

@@ -10,14 +10,17 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// minVectorTerms is where the vector method overtakes the library's Straus method.
-const minVectorTerms = 8
+// The vector method overtakes the library's Straus method at these counts, with AVX-512 and with AVX2.
+const (
+	minWideTerms = 8
+	minHalfTerms = 32
+)
 
 // bucket is one lane of a vectorPoint in three cache lines. Each double is the sum of two adjacent limbs.
-type bucket [3][laneCount]float64
+type bucket [4 * limbCount / 2]float64
 
 // identityBucket has y = z = 1.
-var identityBucket = bucket{{limbCount / 2: 1}, {limbCount - laneCount: 1}}
+var identityBucket = bucket{limbCount / 2: 1, limbCount: 1}
 
 // vectorPoint is eight extendedPoints.
 type vectorPoint struct{ x, y, z, t vector }
@@ -103,7 +106,7 @@ func chooseVectorWindowBits(shortCount, longCount int) uint {
 // sumTerms is Pippenger's method with signed digits and one window in each lane. The lanes add the
 // same point to buckets of different windows, so they never conflict. Digit 0 has a bucket that is not summed.
 func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Point {
-	if len(allTerms) < minVectorTerms || !archsimd.X86.AVX512() {
+	if nativeLaneCount == 0 || len(allTerms) < minWideTerms || nativeLaneCount < laneCount && len(allTerms) < minHalfTerms {
 		return sumTermsPortable(allTerms, shortCount)
 	}
 	if s.scratch == nil {

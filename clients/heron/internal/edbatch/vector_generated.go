@@ -4,7 +4,10 @@
 
 package edbatch
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"unsafe"
+)
 
 var transposeIndices = [6][8]uint64{
 	{0, 8, 2, 10, 4, 12, 6, 14}, {1, 9, 3, 11, 5, 13, 7, 15},
@@ -12,15 +15,35 @@ var transposeIndices = [6][8]uint64{
 	{0, 1, 2, 3, 8, 9, 10, 11}, {4, 5, 6, 7, 12, 13, 14, 15},
 }
 
-func (v *vector) multiply(a, b *vector) { v.multiplyLimbs(a, b, b) }
+var broadcastIndices = [4][8]uint32{{0, 1, 0, 1, 0, 1, 0, 1}, {2, 3, 2, 3, 2, 3, 2, 3}, {4, 5, 4, 5, 4, 5, 4, 5}, {6, 7, 6, 7, 6, 7, 6, 7}}
 
-func (v *vector) square(a *vector) { v.squareLimbs(a, a, a) }
+var signSelectors = [4]uint64{laneCount, laneCount, laneCount, laneCount}
 
-// multiplyLimbs takes b twice, so that the compiler loads a limb again instead of keeping it in a register.
-func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
-	c := vectorConstants
+// multiply passes b twice, so that the compiler loads a limb again instead of keeping it in a register.
+func (v *vector) multiply(a, b *vector) {
+	if nativeLaneCount == laneCount {
+		multiplyWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(b), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(b), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+		return
+	}
+	multiplyHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+	multiplyHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
+}
+
+func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c.wrap
+	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
 	{
 		a0 := a[0]
 		b5 := b[5]
@@ -41,7 +64,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = b2.MulAdd(a1, h3)
 		h2 = b1.MulAdd(a1, h2)
 		h1 = b0.MulAdd(a1, h1)
-		w11 := wrapped[11].Mul(c.wrap)
+		w11 := wrapped[11].Mul(c[0])
 		h0 = w11.MulAdd(a1, h0)
 		a2 := a[2]
 		h5 = b3.MulAdd(a2, h5)
@@ -49,7 +72,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = b1.MulAdd(a2, h3)
 		h2 = b0.MulAdd(a2, h2)
 		h1 = w11.MulAdd(a2, h1)
-		w10 := wrapped[10].Mul(c.wrap)
+		w10 := wrapped[10].Mul(c[0])
 		h0 = w10.MulAdd(a2, h0)
 		a3 := a[3]
 		h5 = b2.MulAdd(a3, h5)
@@ -57,7 +80,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = b0.MulAdd(a3, h3)
 		h2 = w11.MulAdd(a3, h2)
 		h1 = w10.MulAdd(a3, h1)
-		w9 := wrapped[9].Mul(c.wrap)
+		w9 := wrapped[9].Mul(c[0])
 		h0 = w9.MulAdd(a3, h0)
 		a4 := a[4]
 		h5 = b1.MulAdd(a4, h5)
@@ -65,7 +88,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w11.MulAdd(a4, h3)
 		h2 = w10.MulAdd(a4, h2)
 		h1 = w9.MulAdd(a4, h1)
-		w8 := wrapped[8].Mul(c.wrap)
+		w8 := wrapped[8].Mul(c[0])
 		h0 = w8.MulAdd(a4, h0)
 		a5 := a[5]
 		h5 = b0.MulAdd(a5, h5)
@@ -73,7 +96,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w10.MulAdd(a5, h3)
 		h2 = w9.MulAdd(a5, h2)
 		h1 = w8.MulAdd(a5, h1)
-		w7 := wrapped[7].Mul(c.wrap)
+		w7 := wrapped[7].Mul(c[0])
 		h0 = w7.MulAdd(a5, h0)
 		a6 := a[6]
 		h5 = w11.MulAdd(a6, h5)
@@ -81,7 +104,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w9.MulAdd(a6, h3)
 		h2 = w8.MulAdd(a6, h2)
 		h1 = w7.MulAdd(a6, h1)
-		w6 := wrapped[6].Mul(c.wrap)
+		w6 := wrapped[6].Mul(c[0])
 		h0 = w6.MulAdd(a6, h0)
 		a7 := a[7]
 		h5 = w10.MulAdd(a7, h5)
@@ -89,7 +112,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w8.MulAdd(a7, h3)
 		h2 = w7.MulAdd(a7, h2)
 		h1 = w6.MulAdd(a7, h1)
-		w5 := wrapped[5].Mul(c.wrap)
+		w5 := wrapped[5].Mul(c[0])
 		h0 = w5.MulAdd(a7, h0)
 		a8 := a[8]
 		h5 = w9.MulAdd(a8, h5)
@@ -97,7 +120,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w7.MulAdd(a8, h3)
 		h2 = w6.MulAdd(a8, h2)
 		h1 = w5.MulAdd(a8, h1)
-		w4 := wrapped[4].Mul(c.wrap)
+		w4 := wrapped[4].Mul(c[0])
 		h0 = w4.MulAdd(a8, h0)
 		a9 := a[9]
 		h5 = w8.MulAdd(a9, h5)
@@ -105,7 +128,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w6.MulAdd(a9, h3)
 		h2 = w5.MulAdd(a9, h2)
 		h1 = w4.MulAdd(a9, h1)
-		w3 := wrapped[3].Mul(c.wrap)
+		w3 := wrapped[3].Mul(c[0])
 		h0 = w3.MulAdd(a9, h0)
 		a10 := a[10]
 		h5 = w7.MulAdd(a10, h5)
@@ -113,7 +136,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w5.MulAdd(a10, h3)
 		h2 = w4.MulAdd(a10, h2)
 		h1 = w3.MulAdd(a10, h1)
-		w2 := wrapped[2].Mul(c.wrap)
+		w2 := wrapped[2].Mul(c[0])
 		h0 = w2.MulAdd(a10, h0)
 		a11 := a[11]
 		h5 = w6.MulAdd(a11, h5)
@@ -121,18 +144,18 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h3 = w4.MulAdd(a11, h3)
 		h2 = w3.MulAdd(a11, h2)
 		h1 = w2.MulAdd(a11, h1)
-		w1 := wrapped[1].Mul(c.wrap)
+		w1 := wrapped[1].Mul(c[0])
 		h0 = w1.MulAdd(a11, h0)
 	}
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
-	carry = h1.Add(c.rounders[1]).Sub(c.rounders[1])
+	carry = h1.Add(c[2]).Sub(c[2])
 	h1, h2 = h1.Sub(carry), h2.Add(carry)
-	carry = h2.Add(c.rounders[2]).Sub(c.rounders[2])
+	carry = h2.Add(c[3]).Sub(c[3])
 	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h3.Add(c.rounders[3]).Sub(c.rounders[3])
+	carry = h3.Add(c[4]).Sub(c[4])
 	h3, h4 = h3.Sub(carry), h4.Add(carry)
-	carry = h4.Add(c.rounders[4]).Sub(c.rounders[4])
+	carry = h4.Add(c[5]).Sub(c[5])
 	h4, h5 = h4.Sub(carry), h5.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -208,7 +231,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h9 = b2.MulAdd(a7, h9)
 		h8 = b1.MulAdd(a7, h8)
 		h7 = b0.MulAdd(a7, h7)
-		w11 := wrapped[11].Mul(c.wrap)
+		w11 := wrapped[11].Mul(c[0])
 		h6 = w11.MulAdd(a7, h6)
 		a8 := a[8]
 		h11 = b3.MulAdd(a8, h11)
@@ -216,7 +239,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h9 = b1.MulAdd(a8, h9)
 		h8 = b0.MulAdd(a8, h8)
 		h7 = w11.MulAdd(a8, h7)
-		w10 := wrapped[10].Mul(c.wrap)
+		w10 := wrapped[10].Mul(c[0])
 		h6 = w10.MulAdd(a8, h6)
 		a9 := a[9]
 		h11 = b2.MulAdd(a9, h11)
@@ -224,7 +247,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h9 = b0.MulAdd(a9, h9)
 		h8 = w11.MulAdd(a9, h8)
 		h7 = w10.MulAdd(a9, h7)
-		w9 := wrapped[9].Mul(c.wrap)
+		w9 := wrapped[9].Mul(c[0])
 		h6 = w9.MulAdd(a9, h6)
 		a10 := a[10]
 		h11 = b1.MulAdd(a10, h11)
@@ -232,7 +255,7 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h9 = w11.MulAdd(a10, h9)
 		h8 = w10.MulAdd(a10, h8)
 		h7 = w9.MulAdd(a10, h7)
-		w8 := wrapped[8].Mul(c.wrap)
+		w8 := wrapped[8].Mul(c[0])
 		h6 = w8.MulAdd(a10, h6)
 		a11 := a[11]
 		h11 = b0.MulAdd(a11, h11)
@@ -240,27 +263,27 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 		h9 = w10.MulAdd(a11, h9)
 		h8 = w9.MulAdd(a11, h8)
 		h7 = w8.MulAdd(a11, h7)
-		w7 := wrapped[7].Mul(c.wrap)
+		w7 := wrapped[7].Mul(c[0])
 		h6 = w7.MulAdd(a11, h6)
 	}
 	h0, h1, h5 = v[0], v[1], v[5]
-	carry = h8.Add(c.rounders[8]).Sub(c.rounders[8])
+	carry = h8.Add(c[9]).Sub(c[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
-	carry = h5.Add(c.rounders[5]).Sub(c.rounders[5])
+	carry = h5.Add(c[6]).Sub(c[6])
 	h5, h6 = h5.Sub(carry), h6.Add(carry)
-	carry = h9.Add(c.rounders[9]).Sub(c.rounders[9])
+	carry = h9.Add(c[10]).Sub(c[10])
 	h9, h10 = h9.Sub(carry), h10.Add(carry)
-	carry = h6.Add(c.rounders[6]).Sub(c.rounders[6])
+	carry = h6.Add(c[7]).Sub(c[7])
 	h6, h7 = h6.Sub(carry), h7.Add(carry)
-	carry = h10.Add(c.rounders[10]).Sub(c.rounders[10])
+	carry = h10.Add(c[11]).Sub(c[11])
 	h10, h11 = h10.Sub(carry), h11.Add(carry)
-	carry = h7.Add(c.rounders[7]).Sub(c.rounders[7])
+	carry = h7.Add(c[8]).Sub(c[8])
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
-	carry = h11.Add(c.rounders[11]).Sub(c.rounders[11])
-	h11, h0 = h11.Sub(carry), carry.MulAdd(c.wrap, h0)
-	carry = h8.Add(c.rounders[8]).Sub(c.rounders[8])
+	carry = h11.Add(c[12]).Sub(c[12])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h8.Add(c[9]).Sub(c[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -273,11 +296,286 @@ func (v *vector) multiplyLimbs(a, b, wrapped *vector) {
 	v[11] = h11
 }
 
-// squareLimbs takes its operand three times, for the same reason.
-func (v *vector) squareLimbs(a, b, wrapped *vector) {
-	c := vectorConstants
+func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4) {
+	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
+	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	{
+		a0 := a[0]
+		b5 := b[10]
+		h5 = b5.Mul(a0)
+		b4 := b[8]
+		h4 = b4.Mul(a0)
+		b3 := b[6]
+		h3 = b3.Mul(a0)
+		b2 := b[4]
+		h2 = b2.Mul(a0)
+		b1 := b[2]
+		h1 = b1.Mul(a0)
+		b0 := b[0]
+		h0 = b0.Mul(a0)
+		a1 := a[2]
+		h5 = b4.MulAdd(a1, h5)
+		h4 = b3.MulAdd(a1, h4)
+		h3 = b2.MulAdd(a1, h3)
+		h2 = b1.MulAdd(a1, h2)
+		h1 = b0.MulAdd(a1, h1)
+		w11 := wrapped[22].Mul(c[0])
+		h0 = w11.MulAdd(a1, h0)
+		a2 := a[4]
+		h5 = b3.MulAdd(a2, h5)
+		h4 = b2.MulAdd(a2, h4)
+		h3 = b1.MulAdd(a2, h3)
+		h2 = b0.MulAdd(a2, h2)
+		h1 = w11.MulAdd(a2, h1)
+		w10 := wrapped[20].Mul(c[0])
+		h0 = w10.MulAdd(a2, h0)
+		a3 := a[6]
+		h5 = b2.MulAdd(a3, h5)
+		h4 = b1.MulAdd(a3, h4)
+		h3 = b0.MulAdd(a3, h3)
+		h2 = w11.MulAdd(a3, h2)
+		h1 = w10.MulAdd(a3, h1)
+		w9 := wrapped[18].Mul(c[0])
+		h0 = w9.MulAdd(a3, h0)
+		a4 := a[8]
+		h5 = b1.MulAdd(a4, h5)
+		h4 = b0.MulAdd(a4, h4)
+		h3 = w11.MulAdd(a4, h3)
+		h2 = w10.MulAdd(a4, h2)
+		h1 = w9.MulAdd(a4, h1)
+		w8 := wrapped[16].Mul(c[0])
+		h0 = w8.MulAdd(a4, h0)
+		a5 := a[10]
+		h5 = b0.MulAdd(a5, h5)
+		h4 = w11.MulAdd(a5, h4)
+		h3 = w10.MulAdd(a5, h3)
+		h2 = w9.MulAdd(a5, h2)
+		h1 = w8.MulAdd(a5, h1)
+		w7 := wrapped[14].Mul(c[0])
+		h0 = w7.MulAdd(a5, h0)
+		a6 := a[12]
+		h5 = w11.MulAdd(a6, h5)
+		h4 = w10.MulAdd(a6, h4)
+		h3 = w9.MulAdd(a6, h3)
+		h2 = w8.MulAdd(a6, h2)
+		h1 = w7.MulAdd(a6, h1)
+		w6 := wrapped[12].Mul(c[0])
+		h0 = w6.MulAdd(a6, h0)
+		a7 := a[14]
+		h5 = w10.MulAdd(a7, h5)
+		h4 = w9.MulAdd(a7, h4)
+		h3 = w8.MulAdd(a7, h3)
+		h2 = w7.MulAdd(a7, h2)
+		h1 = w6.MulAdd(a7, h1)
+		w5 := wrapped[10].Mul(c[0])
+		h0 = w5.MulAdd(a7, h0)
+		a8 := a[16]
+		h5 = w9.MulAdd(a8, h5)
+		h4 = w8.MulAdd(a8, h4)
+		h3 = w7.MulAdd(a8, h3)
+		h2 = w6.MulAdd(a8, h2)
+		h1 = w5.MulAdd(a8, h1)
+		w4 := wrapped[8].Mul(c[0])
+		h0 = w4.MulAdd(a8, h0)
+		a9 := a[18]
+		h5 = w8.MulAdd(a9, h5)
+		h4 = w7.MulAdd(a9, h4)
+		h3 = w6.MulAdd(a9, h3)
+		h2 = w5.MulAdd(a9, h2)
+		h1 = w4.MulAdd(a9, h1)
+		w3 := wrapped[6].Mul(c[0])
+		h0 = w3.MulAdd(a9, h0)
+		a10 := a[20]
+		h5 = w7.MulAdd(a10, h5)
+		h4 = w6.MulAdd(a10, h4)
+		h3 = w5.MulAdd(a10, h3)
+		h2 = w4.MulAdd(a10, h2)
+		h1 = w3.MulAdd(a10, h1)
+		w2 := wrapped[4].Mul(c[0])
+		h0 = w2.MulAdd(a10, h0)
+		a11 := a[22]
+		h5 = w6.MulAdd(a11, h5)
+		h4 = w5.MulAdd(a11, h4)
+		h3 = w4.MulAdd(a11, h3)
+		h2 = w3.MulAdd(a11, h2)
+		h1 = w2.MulAdd(a11, h1)
+		w1 := wrapped[2].Mul(c[0])
+		h0 = w1.MulAdd(a11, h0)
+	}
+	carry = h0.Add(c[2]).Sub(c[2])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	carry = h1.Add(c[4]).Sub(c[4])
+	h1, h2 = h1.Sub(carry), h2.Add(carry)
+	carry = h2.Add(c[6]).Sub(c[6])
+	h2, h3 = h2.Sub(carry), h3.Add(carry)
+	carry = h3.Add(c[8]).Sub(c[8])
+	h3, h4 = h3.Sub(carry), h4.Add(carry)
+	carry = h4.Add(c[10]).Sub(c[10])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	v[0] = h0
+	v[2] = h1
+	v[4] = h2
+	v[6] = h3
+	v[8] = h4
+	v[10] = h5
+	{
+		a0 := a[0]
+		b11 := b[22]
+		h11 = b11.Mul(a0)
+		b10 := b[20]
+		h10 = b10.Mul(a0)
+		b9 := b[18]
+		h9 = b9.Mul(a0)
+		b8 := b[16]
+		h8 = b8.Mul(a0)
+		b7 := b[14]
+		h7 = b7.Mul(a0)
+		b6 := b[12]
+		h6 = b6.Mul(a0)
+		a1 := a[2]
+		h11 = b10.MulAdd(a1, h11)
+		h10 = b9.MulAdd(a1, h10)
+		h9 = b8.MulAdd(a1, h9)
+		h8 = b7.MulAdd(a1, h8)
+		h7 = b6.MulAdd(a1, h7)
+		b5 := b[10]
+		h6 = b5.MulAdd(a1, h6)
+		a2 := a[4]
+		h11 = b9.MulAdd(a2, h11)
+		h10 = b8.MulAdd(a2, h10)
+		h9 = b7.MulAdd(a2, h9)
+		h8 = b6.MulAdd(a2, h8)
+		h7 = b5.MulAdd(a2, h7)
+		b4 := b[8]
+		h6 = b4.MulAdd(a2, h6)
+		a3 := a[6]
+		h11 = b8.MulAdd(a3, h11)
+		h10 = b7.MulAdd(a3, h10)
+		h9 = b6.MulAdd(a3, h9)
+		h8 = b5.MulAdd(a3, h8)
+		h7 = b4.MulAdd(a3, h7)
+		b3 := b[6]
+		h6 = b3.MulAdd(a3, h6)
+		a4 := a[8]
+		h11 = b7.MulAdd(a4, h11)
+		h10 = b6.MulAdd(a4, h10)
+		h9 = b5.MulAdd(a4, h9)
+		h8 = b4.MulAdd(a4, h8)
+		h7 = b3.MulAdd(a4, h7)
+		b2 := b[4]
+		h6 = b2.MulAdd(a4, h6)
+		a5 := a[10]
+		h11 = b6.MulAdd(a5, h11)
+		h10 = b5.MulAdd(a5, h10)
+		h9 = b4.MulAdd(a5, h9)
+		h8 = b3.MulAdd(a5, h8)
+		h7 = b2.MulAdd(a5, h7)
+		b1 := b[2]
+		h6 = b1.MulAdd(a5, h6)
+		a6 := a[12]
+		h11 = b5.MulAdd(a6, h11)
+		h10 = b4.MulAdd(a6, h10)
+		h9 = b3.MulAdd(a6, h9)
+		h8 = b2.MulAdd(a6, h8)
+		h7 = b1.MulAdd(a6, h7)
+		b0 := b[0]
+		h6 = b0.MulAdd(a6, h6)
+		a7 := a[14]
+		h11 = b4.MulAdd(a7, h11)
+		h10 = b3.MulAdd(a7, h10)
+		h9 = b2.MulAdd(a7, h9)
+		h8 = b1.MulAdd(a7, h8)
+		h7 = b0.MulAdd(a7, h7)
+		w11 := wrapped[22].Mul(c[0])
+		h6 = w11.MulAdd(a7, h6)
+		a8 := a[16]
+		h11 = b3.MulAdd(a8, h11)
+		h10 = b2.MulAdd(a8, h10)
+		h9 = b1.MulAdd(a8, h9)
+		h8 = b0.MulAdd(a8, h8)
+		h7 = w11.MulAdd(a8, h7)
+		w10 := wrapped[20].Mul(c[0])
+		h6 = w10.MulAdd(a8, h6)
+		a9 := a[18]
+		h11 = b2.MulAdd(a9, h11)
+		h10 = b1.MulAdd(a9, h10)
+		h9 = b0.MulAdd(a9, h9)
+		h8 = w11.MulAdd(a9, h8)
+		h7 = w10.MulAdd(a9, h7)
+		w9 := wrapped[18].Mul(c[0])
+		h6 = w9.MulAdd(a9, h6)
+		a10 := a[20]
+		h11 = b1.MulAdd(a10, h11)
+		h10 = b0.MulAdd(a10, h10)
+		h9 = w11.MulAdd(a10, h9)
+		h8 = w10.MulAdd(a10, h8)
+		h7 = w9.MulAdd(a10, h7)
+		w8 := wrapped[16].Mul(c[0])
+		h6 = w8.MulAdd(a10, h6)
+		a11 := a[22]
+		h11 = b0.MulAdd(a11, h11)
+		h10 = w11.MulAdd(a11, h10)
+		h9 = w10.MulAdd(a11, h9)
+		h8 = w9.MulAdd(a11, h8)
+		h7 = w8.MulAdd(a11, h7)
+		w7 := wrapped[14].Mul(c[0])
+		h6 = w7.MulAdd(a11, h6)
+	}
+	h0, h1, h5 = v[0], v[2], v[10]
+	carry = h8.Add(c[18]).Sub(c[18])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h5.Add(c[12]).Sub(c[12])
+	h5, h6 = h5.Sub(carry), h6.Add(carry)
+	carry = h9.Add(c[20]).Sub(c[20])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h6.Add(c[14]).Sub(c[14])
+	h6, h7 = h6.Sub(carry), h7.Add(carry)
+	carry = h10.Add(c[22]).Sub(c[22])
+	h10, h11 = h10.Sub(carry), h11.Add(carry)
+	carry = h7.Add(c[16]).Sub(c[16])
+	h7, h8 = h7.Sub(carry), h8.Add(carry)
+	carry = h11.Add(c[24]).Sub(c[24])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h8.Add(c[18]).Sub(c[18])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h0.Add(c[2]).Sub(c[2])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	v[0] = h0
+	v[2] = h1
+	v[10] = h5
+	v[12] = h6
+	v[14] = h7
+	v[16] = h8
+	v[18] = h9
+	v[20] = h10
+	v[22] = h11
+}
+
+// square passes its operand three times, for the same reason.
+func (v *vector) square(a *vector) {
+	if nativeLaneCount == laneCount {
+		squareWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+		return
+	}
+	squareHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+	squareHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
+}
+
+func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c.wrap
+	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
 	{
 		a0 := a[0]
 		a0x2 := a0.Add(a0)
@@ -299,27 +597,27 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h4 = b3.MulAdd(a1x2, h4)
 		h3 = b2.MulAdd(a1x2, h3)
 		h2 = b1.MulAdd(a1, h2)
-		w11 := wrapped[11].Mul(c.wrap)
+		w11 := wrapped[11].Mul(c[0])
 		h0 = w11.MulAdd(a1x2, h0)
 		a2 := a[2]
 		a2x2 := a2.Add(a2)
 		h5 = b3.MulAdd(a2x2, h5)
 		h4 = b2.MulAdd(a2, h4)
 		h1 = w11.MulAdd(a2x2, h1)
-		w10 := wrapped[10].Mul(c.wrap)
+		w10 := wrapped[10].Mul(c[0])
 		h0 = w10.MulAdd(a2x2, h0)
 		a3 := a[3]
 		a3x2 := a3.Add(a3)
 		h2 = w11.MulAdd(a3x2, h2)
 		h1 = w10.MulAdd(a3x2, h1)
-		w9 := wrapped[9].Mul(c.wrap)
+		w9 := wrapped[9].Mul(c[0])
 		h0 = w9.MulAdd(a3x2, h0)
 		a4 := a[4]
 		a4x2 := a4.Add(a4)
 		h3 = w11.MulAdd(a4x2, h3)
 		h2 = w10.MulAdd(a4x2, h2)
 		h1 = w9.MulAdd(a4x2, h1)
-		w8 := wrapped[8].Mul(c.wrap)
+		w8 := wrapped[8].Mul(c[0])
 		h0 = w8.MulAdd(a4x2, h0)
 		a5 := a[5]
 		a5x2 := a5.Add(a5)
@@ -327,7 +625,7 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h3 = w10.MulAdd(a5x2, h3)
 		h2 = w9.MulAdd(a5x2, h2)
 		h1 = w8.MulAdd(a5x2, h1)
-		w7 := wrapped[7].Mul(c.wrap)
+		w7 := wrapped[7].Mul(c[0])
 		h0 = w7.MulAdd(a5x2, h0)
 		a6 := a[6]
 		a6x2 := a6.Add(a6)
@@ -336,7 +634,7 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h3 = w9.MulAdd(a6x2, h3)
 		h2 = w8.MulAdd(a6x2, h2)
 		h1 = w7.MulAdd(a6x2, h1)
-		w6 := wrapped[6].Mul(c.wrap)
+		w6 := wrapped[6].Mul(c[0])
 		h0 = w6.MulAdd(a6, h0)
 		a7 := a[7]
 		a7x2 := a7.Add(a7)
@@ -349,15 +647,15 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h5 = w9.MulAdd(a8x2, h5)
 		h4 = w8.MulAdd(a8, h4)
 	}
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
-	carry = h1.Add(c.rounders[1]).Sub(c.rounders[1])
+	carry = h1.Add(c[2]).Sub(c[2])
 	h1, h2 = h1.Sub(carry), h2.Add(carry)
-	carry = h2.Add(c.rounders[2]).Sub(c.rounders[2])
+	carry = h2.Add(c[3]).Sub(c[3])
 	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h3.Add(c.rounders[3]).Sub(c.rounders[3])
+	carry = h3.Add(c[4]).Sub(c[4])
 	h3, h4 = h3.Sub(carry), h4.Add(carry)
-	carry = h4.Add(c.rounders[4]).Sub(c.rounders[4])
+	carry = h4.Add(c[5]).Sub(c[5])
 	h4, h5 = h4.Sub(carry), h5.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -419,18 +717,18 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h10 = b5.MulAdd(a5, h10)
 		a7 := a[7]
 		a7x2 := a7.Add(a7)
-		w11 := wrapped[11].Mul(c.wrap)
+		w11 := wrapped[11].Mul(c[0])
 		h6 = w11.MulAdd(a7x2, h6)
 		a8 := a[8]
 		a8x2 := a8.Add(a8)
 		h7 = w11.MulAdd(a8x2, h7)
-		w10 := wrapped[10].Mul(c.wrap)
+		w10 := wrapped[10].Mul(c[0])
 		h6 = w10.MulAdd(a8x2, h6)
 		a9 := a[9]
 		a9x2 := a9.Add(a9)
 		h8 = w11.MulAdd(a9x2, h8)
 		h7 = w10.MulAdd(a9x2, h7)
-		w9 := wrapped[9].Mul(c.wrap)
+		w9 := wrapped[9].Mul(c[0])
 		h6 = w9.MulAdd(a9, h6)
 		a10 := a[10]
 		a10x2 := a10.Add(a10)
@@ -440,23 +738,23 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 		h10 = w11.MulAdd(a11, h10)
 	}
 	h0, h1, h5 = v[0], v[1], v[5]
-	carry = h8.Add(c.rounders[8]).Sub(c.rounders[8])
+	carry = h8.Add(c[9]).Sub(c[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
-	carry = h5.Add(c.rounders[5]).Sub(c.rounders[5])
+	carry = h5.Add(c[6]).Sub(c[6])
 	h5, h6 = h5.Sub(carry), h6.Add(carry)
-	carry = h9.Add(c.rounders[9]).Sub(c.rounders[9])
+	carry = h9.Add(c[10]).Sub(c[10])
 	h9, h10 = h9.Sub(carry), h10.Add(carry)
-	carry = h6.Add(c.rounders[6]).Sub(c.rounders[6])
+	carry = h6.Add(c[7]).Sub(c[7])
 	h6, h7 = h6.Sub(carry), h7.Add(carry)
-	carry = h10.Add(c.rounders[10]).Sub(c.rounders[10])
+	carry = h10.Add(c[11]).Sub(c[11])
 	h10, h11 = h10.Sub(carry), h11.Add(carry)
-	carry = h7.Add(c.rounders[7]).Sub(c.rounders[7])
+	carry = h7.Add(c[8]).Sub(c[8])
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
-	carry = h11.Add(c.rounders[11]).Sub(c.rounders[11])
-	h11, h0 = h11.Sub(carry), carry.MulAdd(c.wrap, h0)
-	carry = h8.Add(c.rounders[8]).Sub(c.rounders[8])
+	carry = h11.Add(c[12]).Sub(c[12])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h8.Add(c[9]).Sub(c[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -469,46 +767,254 @@ func (v *vector) squareLimbs(a, b, wrapped *vector) {
 	v[11] = h11
 }
 
-// loadWords converts words of up to 52 bits.
-func (v *vector) loadWords(lanes *wordLanes) {
-	c := vectorConstants
-	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
-	h0 = archsimd.LoadUint64x8(&lanes[0]).AsInt64x8().ConvertToFloat64().Mul(c.wordUnits[0])
-	h2 = archsimd.LoadUint64x8(&lanes[1]).AsInt64x8().ConvertToFloat64().Mul(c.wordUnits[1])
-	h4 = archsimd.LoadUint64x8(&lanes[2]).AsInt64x8().ConvertToFloat64().Mul(c.wordUnits[2])
-	h7 = archsimd.LoadUint64x8(&lanes[3]).AsInt64x8().ConvertToFloat64().Mul(c.wordUnits[3])
-	h9 = archsimd.LoadUint64x8(&lanes[4]).AsInt64x8().ConvertToFloat64().Mul(c.wordUnits[4])
-	carry = h9.Add(c.rounders[9]).Sub(c.rounders[9])
-	h9, h10 = h9.Sub(carry), h10.Add(carry)
-	carry = h7.Add(c.rounders[7]).Sub(c.rounders[7])
-	h7, h8 = h7.Sub(carry), h8.Add(carry)
-	carry = h4.Add(c.rounders[4]).Sub(c.rounders[4])
-	h4, h5 = h4.Sub(carry), h5.Add(carry)
-	carry = h2.Add(c.rounders[2]).Sub(c.rounders[2])
-	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4) {
+	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
+	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	{
+		a0 := a[0]
+		a0x2 := a0.Add(a0)
+		b5 := b[10]
+		h5 = b5.Mul(a0x2)
+		b4 := b[8]
+		h4 = b4.Mul(a0x2)
+		b3 := b[6]
+		h3 = b3.Mul(a0x2)
+		b2 := b[4]
+		h2 = b2.Mul(a0x2)
+		b1 := b[2]
+		h1 = b1.Mul(a0x2)
+		b0 := b[0]
+		h0 = b0.Mul(a0)
+		a1 := a[2]
+		a1x2 := a1.Add(a1)
+		h5 = b4.MulAdd(a1x2, h5)
+		h4 = b3.MulAdd(a1x2, h4)
+		h3 = b2.MulAdd(a1x2, h3)
+		h2 = b1.MulAdd(a1, h2)
+		w11 := wrapped[22].Mul(c[0])
+		h0 = w11.MulAdd(a1x2, h0)
+		a2 := a[4]
+		a2x2 := a2.Add(a2)
+		h5 = b3.MulAdd(a2x2, h5)
+		h4 = b2.MulAdd(a2, h4)
+		h1 = w11.MulAdd(a2x2, h1)
+		w10 := wrapped[20].Mul(c[0])
+		h0 = w10.MulAdd(a2x2, h0)
+		a3 := a[6]
+		a3x2 := a3.Add(a3)
+		h2 = w11.MulAdd(a3x2, h2)
+		h1 = w10.MulAdd(a3x2, h1)
+		w9 := wrapped[18].Mul(c[0])
+		h0 = w9.MulAdd(a3x2, h0)
+		a4 := a[8]
+		a4x2 := a4.Add(a4)
+		h3 = w11.MulAdd(a4x2, h3)
+		h2 = w10.MulAdd(a4x2, h2)
+		h1 = w9.MulAdd(a4x2, h1)
+		w8 := wrapped[16].Mul(c[0])
+		h0 = w8.MulAdd(a4x2, h0)
+		a5 := a[10]
+		a5x2 := a5.Add(a5)
+		h4 = w11.MulAdd(a5x2, h4)
+		h3 = w10.MulAdd(a5x2, h3)
+		h2 = w9.MulAdd(a5x2, h2)
+		h1 = w8.MulAdd(a5x2, h1)
+		w7 := wrapped[14].Mul(c[0])
+		h0 = w7.MulAdd(a5x2, h0)
+		a6 := a[12]
+		a6x2 := a6.Add(a6)
+		h5 = w11.MulAdd(a6x2, h5)
+		h4 = w10.MulAdd(a6x2, h4)
+		h3 = w9.MulAdd(a6x2, h3)
+		h2 = w8.MulAdd(a6x2, h2)
+		h1 = w7.MulAdd(a6x2, h1)
+		w6 := wrapped[12].Mul(c[0])
+		h0 = w6.MulAdd(a6, h0)
+		a7 := a[14]
+		a7x2 := a7.Add(a7)
+		h5 = w10.MulAdd(a7x2, h5)
+		h4 = w9.MulAdd(a7x2, h4)
+		h3 = w8.MulAdd(a7x2, h3)
+		h2 = w7.MulAdd(a7, h2)
+		a8 := a[16]
+		a8x2 := a8.Add(a8)
+		h5 = w9.MulAdd(a8x2, h5)
+		h4 = w8.MulAdd(a8, h4)
+	}
+	carry = h0.Add(c[2]).Sub(c[2])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
-	carry = h10.Add(c.rounders[10]).Sub(c.rounders[10])
-	h10, h11 = h10.Sub(carry), h11.Add(carry)
-	carry = h8.Add(c.rounders[8]).Sub(c.rounders[8])
-	h8, h9 = h8.Sub(carry), h9.Add(carry)
-	carry = h5.Add(c.rounders[5]).Sub(c.rounders[5])
-	h5, h6 = h5.Sub(carry), h6.Add(carry)
-	carry = h3.Add(c.rounders[3]).Sub(c.rounders[3])
-	h3, h4 = h3.Sub(carry), h4.Add(carry)
-	carry = h1.Add(c.rounders[1]).Sub(c.rounders[1])
+	carry = h1.Add(c[4]).Sub(c[4])
 	h1, h2 = h1.Sub(carry), h2.Add(carry)
-	carry = h11.Add(c.rounders[11]).Sub(c.rounders[11])
-	h11, h0 = h11.Sub(carry), carry.MulAdd(c.wrap, h0)
-	carry = h9.Add(c.rounders[9]).Sub(c.rounders[9])
-	h9, h10 = h9.Sub(carry), h10.Add(carry)
-	carry = h6.Add(c.rounders[6]).Sub(c.rounders[6])
-	h6, h7 = h6.Sub(carry), h7.Add(carry)
-	carry = h4.Add(c.rounders[4]).Sub(c.rounders[4])
-	h4, h5 = h4.Sub(carry), h5.Add(carry)
-	carry = h2.Add(c.rounders[2]).Sub(c.rounders[2])
+	carry = h2.Add(c[6]).Sub(c[6])
 	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h0.Add(c.rounders[0]).Sub(c.rounders[0])
+	carry = h3.Add(c[8]).Sub(c[8])
+	h3, h4 = h3.Sub(carry), h4.Add(carry)
+	carry = h4.Add(c[10]).Sub(c[10])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	v[0] = h0
+	v[2] = h1
+	v[4] = h2
+	v[6] = h3
+	v[8] = h4
+	v[10] = h5
+	{
+		a0 := a[0]
+		a0x2 := a0.Add(a0)
+		b11 := b[22]
+		h11 = b11.Mul(a0x2)
+		b10 := b[20]
+		h10 = b10.Mul(a0x2)
+		b9 := b[18]
+		h9 = b9.Mul(a0x2)
+		b8 := b[16]
+		h8 = b8.Mul(a0x2)
+		b7 := b[14]
+		h7 = b7.Mul(a0x2)
+		b6 := b[12]
+		h6 = b6.Mul(a0x2)
+		a1 := a[2]
+		a1x2 := a1.Add(a1)
+		h11 = b10.MulAdd(a1x2, h11)
+		h10 = b9.MulAdd(a1x2, h10)
+		h9 = b8.MulAdd(a1x2, h9)
+		h8 = b7.MulAdd(a1x2, h8)
+		h7 = b6.MulAdd(a1x2, h7)
+		b5 := b[10]
+		h6 = b5.MulAdd(a1x2, h6)
+		a2 := a[4]
+		a2x2 := a2.Add(a2)
+		h11 = b9.MulAdd(a2x2, h11)
+		h10 = b8.MulAdd(a2x2, h10)
+		h9 = b7.MulAdd(a2x2, h9)
+		h8 = b6.MulAdd(a2x2, h8)
+		h7 = b5.MulAdd(a2x2, h7)
+		b4 := b[8]
+		h6 = b4.MulAdd(a2x2, h6)
+		a3 := a[6]
+		a3x2 := a3.Add(a3)
+		h11 = b8.MulAdd(a3x2, h11)
+		h10 = b7.MulAdd(a3x2, h10)
+		h9 = b6.MulAdd(a3x2, h9)
+		h8 = b5.MulAdd(a3x2, h8)
+		h7 = b4.MulAdd(a3x2, h7)
+		b3 := b[6]
+		h6 = b3.MulAdd(a3, h6)
+		a4 := a[8]
+		a4x2 := a4.Add(a4)
+		h11 = b7.MulAdd(a4x2, h11)
+		h10 = b6.MulAdd(a4x2, h10)
+		h9 = b5.MulAdd(a4x2, h9)
+		h8 = b4.MulAdd(a4, h8)
+		a5 := a[10]
+		a5x2 := a5.Add(a5)
+		h11 = b6.MulAdd(a5x2, h11)
+		h10 = b5.MulAdd(a5, h10)
+		a7 := a[14]
+		a7x2 := a7.Add(a7)
+		w11 := wrapped[22].Mul(c[0])
+		h6 = w11.MulAdd(a7x2, h6)
+		a8 := a[16]
+		a8x2 := a8.Add(a8)
+		h7 = w11.MulAdd(a8x2, h7)
+		w10 := wrapped[20].Mul(c[0])
+		h6 = w10.MulAdd(a8x2, h6)
+		a9 := a[18]
+		a9x2 := a9.Add(a9)
+		h8 = w11.MulAdd(a9x2, h8)
+		h7 = w10.MulAdd(a9x2, h7)
+		w9 := wrapped[18].Mul(c[0])
+		h6 = w9.MulAdd(a9, h6)
+		a10 := a[20]
+		a10x2 := a10.Add(a10)
+		h9 = w11.MulAdd(a10x2, h9)
+		h8 = w10.MulAdd(a10, h8)
+		a11 := a[22]
+		h10 = w11.MulAdd(a11, h10)
+	}
+	h0, h1, h5 = v[0], v[2], v[10]
+	carry = h8.Add(c[18]).Sub(c[18])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h5.Add(c[12]).Sub(c[12])
+	h5, h6 = h5.Sub(carry), h6.Add(carry)
+	carry = h9.Add(c[20]).Sub(c[20])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h6.Add(c[14]).Sub(c[14])
+	h6, h7 = h6.Sub(carry), h7.Add(carry)
+	carry = h10.Add(c[22]).Sub(c[22])
+	h10, h11 = h10.Sub(carry), h11.Add(carry)
+	carry = h7.Add(c[16]).Sub(c[16])
+	h7, h8 = h7.Sub(carry), h8.Add(carry)
+	carry = h11.Add(c[24]).Sub(c[24])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h8.Add(c[18]).Sub(c[18])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h0.Add(c[2]).Sub(c[2])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	v[0] = h0
+	v[2] = h1
+	v[10] = h5
+	v[12] = h6
+	v[14] = h7
+	v[16] = h8
+	v[18] = h9
+	v[20] = h10
+	v[22] = h11
+}
+
+// loadWords converts words of up to 52 bits.
+func (v *vector) loadWords(words *wordLanes) {
+	if nativeLaneCount == laneCount {
+		loadWordsWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[5]archsimd.Uint64x8)(unsafe.Add(unsafe.Pointer(words), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+		return
+	}
+	loadWordsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[9]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(words), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+	loadWordsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[9]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(words), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
+}
+
+func loadWordsWide(v *[12]archsimd.Float64x8, words *[5]archsimd.Uint64x8, c *[34]archsimd.Float64x8) {
+	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
+	h0 = words[0].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[25])
+	h2 = words[1].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[26])
+	h4 = words[2].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[27])
+	h7 = words[3].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[28])
+	h9 = words[4].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[29])
+	carry = h9.Add(c[10]).Sub(c[10])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h7.Add(c[8]).Sub(c[8])
+	h7, h8 = h7.Sub(carry), h8.Add(carry)
+	carry = h4.Add(c[5]).Sub(c[5])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	carry = h2.Add(c[3]).Sub(c[3])
+	h2, h3 = h2.Sub(carry), h3.Add(carry)
+	carry = h0.Add(c[1]).Sub(c[1])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	carry = h10.Add(c[11]).Sub(c[11])
+	h10, h11 = h10.Sub(carry), h11.Add(carry)
+	carry = h8.Add(c[9]).Sub(c[9])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h5.Add(c[6]).Sub(c[6])
+	h5, h6 = h5.Sub(carry), h6.Add(carry)
+	carry = h3.Add(c[4]).Sub(c[4])
+	h3, h4 = h3.Sub(carry), h4.Add(carry)
+	carry = h1.Add(c[2]).Sub(c[2])
+	h1, h2 = h1.Sub(carry), h2.Add(carry)
+	carry = h11.Add(c[12]).Sub(c[12])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h9.Add(c[10]).Sub(c[10])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h6.Add(c[7]).Sub(c[7])
+	h6, h7 = h6.Sub(carry), h7.Add(carry)
+	carry = h4.Add(c[5]).Sub(c[5])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	carry = h2.Add(c[3]).Sub(c[3])
+	h2, h3 = h2.Sub(carry), h3.Add(carry)
+	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -524,8 +1030,125 @@ func (v *vector) loadWords(lanes *wordLanes) {
 	v[11] = h11
 }
 
+func loadWordsHalf(v *[23]archsimd.Float64x4, words *[9]archsimd.Uint64x4, c *[67]archsimd.Float64x4) {
+	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
+	h0 = words[0].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[50])
+	h2 = words[2].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[52])
+	h4 = words[4].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[54])
+	h7 = words[6].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[56])
+	h9 = words[8].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[58])
+	carry = h9.Add(c[20]).Sub(c[20])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h7.Add(c[16]).Sub(c[16])
+	h7, h8 = h7.Sub(carry), h8.Add(carry)
+	carry = h4.Add(c[10]).Sub(c[10])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	carry = h2.Add(c[6]).Sub(c[6])
+	h2, h3 = h2.Sub(carry), h3.Add(carry)
+	carry = h0.Add(c[2]).Sub(c[2])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	carry = h10.Add(c[22]).Sub(c[22])
+	h10, h11 = h10.Sub(carry), h11.Add(carry)
+	carry = h8.Add(c[18]).Sub(c[18])
+	h8, h9 = h8.Sub(carry), h9.Add(carry)
+	carry = h5.Add(c[12]).Sub(c[12])
+	h5, h6 = h5.Sub(carry), h6.Add(carry)
+	carry = h3.Add(c[8]).Sub(c[8])
+	h3, h4 = h3.Sub(carry), h4.Add(carry)
+	carry = h1.Add(c[4]).Sub(c[4])
+	h1, h2 = h1.Sub(carry), h2.Add(carry)
+	carry = h11.Add(c[24]).Sub(c[24])
+	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
+	carry = h9.Add(c[20]).Sub(c[20])
+	h9, h10 = h9.Sub(carry), h10.Add(carry)
+	carry = h6.Add(c[14]).Sub(c[14])
+	h6, h7 = h6.Sub(carry), h7.Add(carry)
+	carry = h4.Add(c[10]).Sub(c[10])
+	h4, h5 = h4.Sub(carry), h5.Add(carry)
+	carry = h2.Add(c[6]).Sub(c[6])
+	h2, h3 = h2.Sub(carry), h3.Add(carry)
+	carry = h0.Add(c[2]).Sub(c[2])
+	h0, h1 = h0.Sub(carry), h1.Add(carry)
+	v[0] = h0
+	v[2] = h1
+	v[4] = h2
+	v[6] = h3
+	v[8] = h4
+	v[10] = h5
+	v[12] = h6
+	v[14] = h7
+	v[16] = h8
+	v[18] = h9
+	v[20] = h10
+	v[22] = h11
+}
+
+// storeLimbs converts each limb to an integer in its own unit.
+func (v *vector) storeLimbs(limbs *[limbCount][laneCount]int64) {
+	if nativeLaneCount == laneCount {
+		storeLimbsWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[12]archsimd.Int64x8)(unsafe.Add(unsafe.Pointer(limbs), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+		return
+	}
+	storeLimbsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[23]archsimd.Int64x4)(unsafe.Add(unsafe.Pointer(limbs), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
+	storeLimbsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[23]archsimd.Int64x4)(unsafe.Add(unsafe.Pointer(limbs), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
+}
+
+func storeLimbsWide(v *[12]archsimd.Float64x8, limbs *[12]archsimd.Int64x8, c *[34]archsimd.Float64x8) {
+	limbs[0] = v[0].MulAdd(c[13], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[1] = v[1].MulAdd(c[14], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[2] = v[2].MulAdd(c[15], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[3] = v[3].MulAdd(c[16], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[4] = v[4].MulAdd(c[17], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[5] = v[5].MulAdd(c[18], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[6] = v[6].MulAdd(c[19], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[7] = v[7].MulAdd(c[20], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[8] = v[8].MulAdd(c[21], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[9] = v[9].MulAdd(c[22], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[10] = v[10].MulAdd(c[23], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+	limbs[11] = v[11].MulAdd(c[24], c[33]).AsInt64x8().Sub(c[33].AsInt64x8())
+}
+
+func storeLimbsHalf(v *[23]archsimd.Float64x4, limbs *[23]archsimd.Int64x4, c *[67]archsimd.Float64x4) {
+	limbs[0] = v[0].MulAdd(c[26], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[2] = v[2].MulAdd(c[28], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[4] = v[4].MulAdd(c[30], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[6] = v[6].MulAdd(c[32], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[8] = v[8].MulAdd(c[34], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[10] = v[10].MulAdd(c[36], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[12] = v[12].MulAdd(c[38], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[14] = v[14].MulAdd(c[40], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[16] = v[16].MulAdd(c[42], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[18] = v[18].MulAdd(c[44], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[20] = v[20].MulAdd(c[46], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+	limbs[22] = v[22].MulAdd(c[48], c[66]).AsInt64x4().Sub(c[66].AsInt64x4())
+}
+
 // addAndSubtract sets sum = a+b and difference = a-b. No output is an input.
 func addAndSubtract(sum, difference, a, b *vector) {
+	if nativeLaneCount == laneCount {
+		addAndSubtractWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(sum), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(difference), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(b), 0)))
+		return
+	}
+	addAndSubtractHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(sum), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(difference), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 0)))
+	addAndSubtractHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(sum), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(difference), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 32)))
+}
+
+func addAndSubtractWide(sum *[12]archsimd.Float64x8, difference *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8) {
 	sum[0], difference[0] = a[0].Add(b[0]), a[0].Sub(b[0])
 	sum[1], difference[1] = a[1].Add(b[1]), a[1].Sub(b[1])
 	sum[2], difference[2] = a[2].Add(b[2]), a[2].Sub(b[2])
@@ -540,7 +1163,34 @@ func addAndSubtract(sum, difference, a, b *vector) {
 	sum[11], difference[11] = a[11].Add(b[11]), a[11].Sub(b[11])
 }
 
+func addAndSubtractHalf(sum *[23]archsimd.Float64x4, difference *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4) {
+	sum[0], difference[0] = a[0].Add(b[0]), a[0].Sub(b[0])
+	sum[2], difference[2] = a[2].Add(b[2]), a[2].Sub(b[2])
+	sum[4], difference[4] = a[4].Add(b[4]), a[4].Sub(b[4])
+	sum[6], difference[6] = a[6].Add(b[6]), a[6].Sub(b[6])
+	sum[8], difference[8] = a[8].Add(b[8]), a[8].Sub(b[8])
+	sum[10], difference[10] = a[10].Add(b[10]), a[10].Sub(b[10])
+	sum[12], difference[12] = a[12].Add(b[12]), a[12].Sub(b[12])
+	sum[14], difference[14] = a[14].Add(b[14]), a[14].Sub(b[14])
+	sum[16], difference[16] = a[16].Add(b[16]), a[16].Sub(b[16])
+	sum[18], difference[18] = a[18].Add(b[18]), a[18].Sub(b[18])
+	sum[20], difference[20] = a[20].Add(b[20]), a[20].Sub(b[20])
+	sum[22], difference[22] = a[22].Add(b[22]), a[22].Sub(b[22])
+}
+
 func (v *vector) double(a *vector) {
+	if nativeLaneCount == laneCount {
+		doubleWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)))
+		return
+	}
+	doubleHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)))
+	doubleHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)))
+}
+
+func doubleWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8) {
 	v[0] = a[0].Add(a[0])
 	v[1] = a[1].Add(a[1])
 	v[2] = a[2].Add(a[2])
@@ -555,54 +1205,221 @@ func (v *vector) double(a *vector) {
 	v[11] = a[11].Add(a[11])
 }
 
-// selectSigned sets s.e, s.f and s.g to y-x, y+x and 2dxy of the points that addAffine adds.
+func doubleHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4) {
+	v[0] = a[0].Add(a[0])
+	v[2] = a[2].Add(a[2])
+	v[4] = a[4].Add(a[4])
+	v[6] = a[6].Add(a[6])
+	v[8] = a[8].Add(a[8])
+	v[10] = a[10].Add(a[10])
+	v[12] = a[12].Add(a[12])
+	v[14] = a[14].Add(a[14])
+	v[16] = a[16].Add(a[16])
+	v[18] = a[18].Add(a[18])
+	v[20] = a[20].Add(a[20])
+	v[22] = a[22].Add(a[22])
+}
+
+// set is an assignment without SSE instructions, which are slow between AVX ones.
+func (v *vector) set(a *vector) {
+	if nativeLaneCount == laneCount {
+		setWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)))
+		return
+	}
+	setHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)))
+	setHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)))
+}
+
+func setWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8) {
+	v[0] = a[0]
+	v[1] = a[1]
+	v[2] = a[2]
+	v[3] = a[3]
+	v[4] = a[4]
+	v[5] = a[5]
+	v[6] = a[6]
+	v[7] = a[7]
+	v[8] = a[8]
+	v[9] = a[9]
+	v[10] = a[10]
+	v[11] = a[11]
+}
+
+func setHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4) {
+	v[0] = a[0]
+	v[2] = a[2]
+	v[4] = a[4]
+	v[6] = a[6]
+	v[8] = a[8]
+	v[10] = a[10]
+	v[12] = a[12]
+	v[14] = a[14]
+	v[16] = a[16]
+	v[18] = a[18]
+	v[20] = a[20]
+	v[22] = a[22]
+}
+
+// selectSigned sets s.e, s.f and s.g to y-x, y+x and 2dxy of the point that addAffine adds.
 func (s *vectorScratch) selectSigned(selectors *[laneCount]uint64) {
-	indices := archsimd.LoadUint64x8(selectors)
-	signs := vectorConstants.signs[0].ConcatPermute(vectorConstants.signs[1], indices)
-	s.e[0], s.f[0] = s.yMinusX[0].ConcatPermute(s.yPlusX[0], indices), s.yPlusX[0].ConcatPermute(s.yMinusX[0], indices)
-	s.g[0] = s.xy2d[0].Permute(indices).Mul(signs)
-	s.e[1], s.f[1] = s.yMinusX[1].ConcatPermute(s.yPlusX[1], indices), s.yPlusX[1].ConcatPermute(s.yMinusX[1], indices)
-	s.g[1] = s.xy2d[1].Permute(indices).Mul(signs)
-	s.e[2], s.f[2] = s.yMinusX[2].ConcatPermute(s.yPlusX[2], indices), s.yPlusX[2].ConcatPermute(s.yMinusX[2], indices)
-	s.g[2] = s.xy2d[2].Permute(indices).Mul(signs)
-	s.e[3], s.f[3] = s.yMinusX[3].ConcatPermute(s.yPlusX[3], indices), s.yPlusX[3].ConcatPermute(s.yMinusX[3], indices)
-	s.g[3] = s.xy2d[3].Permute(indices).Mul(signs)
-	s.e[4], s.f[4] = s.yMinusX[4].ConcatPermute(s.yPlusX[4], indices), s.yPlusX[4].ConcatPermute(s.yMinusX[4], indices)
-	s.g[4] = s.xy2d[4].Permute(indices).Mul(signs)
-	s.e[5], s.f[5] = s.yMinusX[5].ConcatPermute(s.yPlusX[5], indices), s.yPlusX[5].ConcatPermute(s.yMinusX[5], indices)
-	s.g[5] = s.xy2d[5].Permute(indices).Mul(signs)
-	s.e[6], s.f[6] = s.yMinusX[6].ConcatPermute(s.yPlusX[6], indices), s.yPlusX[6].ConcatPermute(s.yMinusX[6], indices)
-	s.g[6] = s.xy2d[6].Permute(indices).Mul(signs)
-	s.e[7], s.f[7] = s.yMinusX[7].ConcatPermute(s.yPlusX[7], indices), s.yPlusX[7].ConcatPermute(s.yMinusX[7], indices)
-	s.g[7] = s.xy2d[7].Permute(indices).Mul(signs)
-	s.e[8], s.f[8] = s.yMinusX[8].ConcatPermute(s.yPlusX[8], indices), s.yPlusX[8].ConcatPermute(s.yMinusX[8], indices)
-	s.g[8] = s.xy2d[8].Permute(indices).Mul(signs)
-	s.e[9], s.f[9] = s.yMinusX[9].ConcatPermute(s.yPlusX[9], indices), s.yPlusX[9].ConcatPermute(s.yMinusX[9], indices)
-	s.g[9] = s.xy2d[9].Permute(indices).Mul(signs)
-	s.e[10], s.f[10] = s.yMinusX[10].ConcatPermute(s.yPlusX[10], indices), s.yPlusX[10].ConcatPermute(s.yMinusX[10], indices)
-	s.g[10] = s.xy2d[10].Permute(indices).Mul(signs)
-	s.e[11], s.f[11] = s.yMinusX[11].ConcatPermute(s.yPlusX[11], indices), s.yPlusX[11].ConcatPermute(s.yMinusX[11], indices)
-	s.g[11] = s.xy2d[11].Permute(indices).Mul(signs)
+	if nativeLaneCount == laneCount {
+		selectSignedWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(&s.e), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(&s.f), 0)),
+			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(&s.g), 0)),
+			(*[1]archsimd.Uint64x8)(unsafe.Add(unsafe.Pointer(selectors), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), s, selectors[0])
+		return
+	}
+	selectSignedHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.e), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.f), 0)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.g), 0)),
+		(*[1]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(selectors), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), s, selectors[0])
+	selectSignedHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.e), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.f), 32)),
+		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(&s.g), 32)),
+		(*[1]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(selectors), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)), s, selectors[0])
+}
+
+func selectSignedWide(e *[12]archsimd.Float64x8, f *[12]archsimd.Float64x8, g *[12]archsimd.Float64x8, selectors *[1]archsimd.Uint64x8, c *[34]archsimd.Float64x8, s *vectorScratch, lane uint64) {
+	indices := selectors[0]
+	signs := c[30].ConcatPermute(c[31], indices)
+	minus, plus, xy2d := (*[limbCount]archsimd.Float64x8)(unsafe.Pointer(&s.yMinusX)),
+		(*[limbCount]archsimd.Float64x8)(unsafe.Pointer(&s.yPlusX)), (*[limbCount]archsimd.Float64x8)(unsafe.Pointer(&s.xy2d))
+	e[0], f[0] = minus[0].ConcatPermute(plus[0], indices), plus[0].ConcatPermute(minus[0], indices)
+	g[0] = xy2d[0].Permute(indices).Mul(signs)
+	e[1], f[1] = minus[1].ConcatPermute(plus[1], indices), plus[1].ConcatPermute(minus[1], indices)
+	g[1] = xy2d[1].Permute(indices).Mul(signs)
+	e[2], f[2] = minus[2].ConcatPermute(plus[2], indices), plus[2].ConcatPermute(minus[2], indices)
+	g[2] = xy2d[2].Permute(indices).Mul(signs)
+	e[3], f[3] = minus[3].ConcatPermute(plus[3], indices), plus[3].ConcatPermute(minus[3], indices)
+	g[3] = xy2d[3].Permute(indices).Mul(signs)
+	e[4], f[4] = minus[4].ConcatPermute(plus[4], indices), plus[4].ConcatPermute(minus[4], indices)
+	g[4] = xy2d[4].Permute(indices).Mul(signs)
+	e[5], f[5] = minus[5].ConcatPermute(plus[5], indices), plus[5].ConcatPermute(minus[5], indices)
+	g[5] = xy2d[5].Permute(indices).Mul(signs)
+	e[6], f[6] = minus[6].ConcatPermute(plus[6], indices), plus[6].ConcatPermute(minus[6], indices)
+	g[6] = xy2d[6].Permute(indices).Mul(signs)
+	e[7], f[7] = minus[7].ConcatPermute(plus[7], indices), plus[7].ConcatPermute(minus[7], indices)
+	g[7] = xy2d[7].Permute(indices).Mul(signs)
+	e[8], f[8] = minus[8].ConcatPermute(plus[8], indices), plus[8].ConcatPermute(minus[8], indices)
+	g[8] = xy2d[8].Permute(indices).Mul(signs)
+	e[9], f[9] = minus[9].ConcatPermute(plus[9], indices), plus[9].ConcatPermute(minus[9], indices)
+	g[9] = xy2d[9].Permute(indices).Mul(signs)
+	e[10], f[10] = minus[10].ConcatPermute(plus[10], indices), plus[10].ConcatPermute(minus[10], indices)
+	g[10] = xy2d[10].Permute(indices).Mul(signs)
+	e[11], f[11] = minus[11].ConcatPermute(plus[11], indices), plus[11].ConcatPermute(minus[11], indices)
+	g[11] = xy2d[11].Permute(indices).Mul(signs)
+}
+
+func selectSignedHalf(e *[23]archsimd.Float64x4, f *[23]archsimd.Float64x4, g *[23]archsimd.Float64x4, selectors *[1]archsimd.Uint64x4, c *[67]archsimd.Float64x4, s *vectorScratch, lane uint64) {
+	first, indices := lane&4, archsimd.LoadUint32x8(&broadcastIndices[lane&3])
+	negated := archsimd.LoadUint64x4(&signSelectors).And(selectors[0]).Equal(archsimd.LoadUint64x4(&signSelectors)).ToInt64x4().AsUint32x8()
+	signs := c[60].AsUint32x8().Xor(c[62].AsUint32x8()).And(negated)
+	var minus, plus, swap archsimd.Uint32x8
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[0][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[0][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[0], f[0] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[0] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[0][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[1][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[1][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[2], f[2] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[2] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[1][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[2][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[2][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[4], f[4] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[4] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[2][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[3][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[3][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[6], f[6] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[6] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[3][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[4][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[4][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[8], f[8] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[8] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[4][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[5][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[5][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[10], f[10] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[10] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[5][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[6][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[6][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[12], f[12] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[12] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[6][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[7][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[7][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[14], f[14] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[14] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[7][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[8][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[8][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[16], f[16] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[16] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[8][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[9][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[9][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[18], f[18] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[18] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[9][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[10][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[10][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[20], f[20] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[20] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[10][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
+	minus = archsimd.LoadFloat64x4((*[4]float64)(s.yMinusX[11][first:])).AsUint32x8().Permute(indices)
+	plus = archsimd.LoadFloat64x4((*[4]float64)(s.yPlusX[11][first:])).AsUint32x8().Permute(indices)
+	swap = minus.Xor(plus).And(negated)
+	e[22], f[22] = minus.Xor(swap).AsFloat64x4(), plus.Xor(swap).AsFloat64x4()
+	g[22] = archsimd.LoadFloat64x4((*[4]float64)(s.xy2d[11][first:])).AsUint32x8().Permute(indices).Xor(signs).AsFloat64x4()
 }
 
 func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
+	if nativeLaneCount == laneCount {
+		gatherBucketsWide((*[48]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(p), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), buckets[0:])
+		return
+	}
+	gatherBucketsHalf((*[95]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(p), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), buckets[0:])
+	gatherBucketsHalf((*[95]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(p), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)), buckets[4:])
+}
+
+func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buckets []*bucket) {
+	_ = buckets[7]
 	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
 	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
 	low2 := archsimd.LoadUint64x8(&transposeIndices[2])
 	high2 := archsimd.LoadUint64x8(&transposeIndices[3])
 	low4 := archsimd.LoadUint64x8(&transposeIndices[4])
 	high4 := archsimd.LoadUint64x8(&transposeIndices[5])
-	var r0, r1, r2, r3, r4, r5, r6, r7 archsimd.Float64x8
+	var r0 archsimd.Float64x8
+	var r1 archsimd.Float64x8
+	var r2 archsimd.Float64x8
+	var r3 archsimd.Float64x8
+	var r4 archsimd.Float64x8
+	var r5 archsimd.Float64x8
+	var r6 archsimd.Float64x8
+	var r7 archsimd.Float64x8
 	var upper archsimd.Float64x8
-	c := vectorConstants
-	r0 = archsimd.LoadFloat64x8(&buckets[0][0])
-	r1 = archsimd.LoadFloat64x8(&buckets[1][0])
-	r2 = archsimd.LoadFloat64x8(&buckets[2][0])
-	r3 = archsimd.LoadFloat64x8(&buckets[3][0])
-	r4 = archsimd.LoadFloat64x8(&buckets[4][0])
-	r5 = archsimd.LoadFloat64x8(&buckets[5][0])
-	r6 = archsimd.LoadFloat64x8(&buckets[6][0])
-	r7 = archsimd.LoadFloat64x8(&buckets[7][0])
+	r0 = archsimd.LoadFloat64x8((*[8]float64)(buckets[0][0:]))
+	r1 = archsimd.LoadFloat64x8((*[8]float64)(buckets[1][0:]))
+	r2 = archsimd.LoadFloat64x8((*[8]float64)(buckets[2][0:]))
+	r3 = archsimd.LoadFloat64x8((*[8]float64)(buckets[3][0:]))
+	r4 = archsimd.LoadFloat64x8((*[8]float64)(buckets[4][0:]))
+	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][0:]))
+	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][0:]))
+	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][0:]))
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -615,30 +1432,30 @@ func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	upper = r0.Add(c.rounders[0]).Sub(c.rounders[0])
-	p.x[0], p.x[1] = r0.Sub(upper), upper
-	upper = r1.Add(c.rounders[2]).Sub(c.rounders[2])
-	p.x[2], p.x[3] = r1.Sub(upper), upper
-	upper = r2.Add(c.rounders[4]).Sub(c.rounders[4])
-	p.x[4], p.x[5] = r2.Sub(upper), upper
-	upper = r3.Add(c.rounders[6]).Sub(c.rounders[6])
-	p.x[6], p.x[7] = r3.Sub(upper), upper
-	upper = r4.Add(c.rounders[8]).Sub(c.rounders[8])
-	p.x[8], p.x[9] = r4.Sub(upper), upper
-	upper = r5.Add(c.rounders[10]).Sub(c.rounders[10])
-	p.x[10], p.x[11] = r5.Sub(upper), upper
-	upper = r6.Add(c.rounders[0]).Sub(c.rounders[0])
-	p.y[0], p.y[1] = r6.Sub(upper), upper
-	upper = r7.Add(c.rounders[2]).Sub(c.rounders[2])
-	p.y[2], p.y[3] = r7.Sub(upper), upper
-	r0 = archsimd.LoadFloat64x8(&buckets[0][1])
-	r1 = archsimd.LoadFloat64x8(&buckets[1][1])
-	r2 = archsimd.LoadFloat64x8(&buckets[2][1])
-	r3 = archsimd.LoadFloat64x8(&buckets[3][1])
-	r4 = archsimd.LoadFloat64x8(&buckets[4][1])
-	r5 = archsimd.LoadFloat64x8(&buckets[5][1])
-	r6 = archsimd.LoadFloat64x8(&buckets[6][1])
-	r7 = archsimd.LoadFloat64x8(&buckets[7][1])
+	upper = r0.Add(c[1]).Sub(c[1])
+	p[0], p[1] = r0.Sub(upper), upper
+	upper = r1.Add(c[3]).Sub(c[3])
+	p[2], p[3] = r1.Sub(upper), upper
+	upper = r2.Add(c[5]).Sub(c[5])
+	p[4], p[5] = r2.Sub(upper), upper
+	upper = r3.Add(c[7]).Sub(c[7])
+	p[6], p[7] = r3.Sub(upper), upper
+	upper = r4.Add(c[9]).Sub(c[9])
+	p[8], p[9] = r4.Sub(upper), upper
+	upper = r5.Add(c[11]).Sub(c[11])
+	p[10], p[11] = r5.Sub(upper), upper
+	upper = r6.Add(c[1]).Sub(c[1])
+	p[12], p[13] = r6.Sub(upper), upper
+	upper = r7.Add(c[3]).Sub(c[3])
+	p[14], p[15] = r7.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x8((*[8]float64)(buckets[0][8:]))
+	r1 = archsimd.LoadFloat64x8((*[8]float64)(buckets[1][8:]))
+	r2 = archsimd.LoadFloat64x8((*[8]float64)(buckets[2][8:]))
+	r3 = archsimd.LoadFloat64x8((*[8]float64)(buckets[3][8:]))
+	r4 = archsimd.LoadFloat64x8((*[8]float64)(buckets[4][8:]))
+	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][8:]))
+	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][8:]))
+	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][8:]))
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -651,30 +1468,30 @@ func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	upper = r0.Add(c.rounders[4]).Sub(c.rounders[4])
-	p.y[4], p.y[5] = r0.Sub(upper), upper
-	upper = r1.Add(c.rounders[6]).Sub(c.rounders[6])
-	p.y[6], p.y[7] = r1.Sub(upper), upper
-	upper = r2.Add(c.rounders[8]).Sub(c.rounders[8])
-	p.y[8], p.y[9] = r2.Sub(upper), upper
-	upper = r3.Add(c.rounders[10]).Sub(c.rounders[10])
-	p.y[10], p.y[11] = r3.Sub(upper), upper
-	upper = r4.Add(c.rounders[0]).Sub(c.rounders[0])
-	p.z[0], p.z[1] = r4.Sub(upper), upper
-	upper = r5.Add(c.rounders[2]).Sub(c.rounders[2])
-	p.z[2], p.z[3] = r5.Sub(upper), upper
-	upper = r6.Add(c.rounders[4]).Sub(c.rounders[4])
-	p.z[4], p.z[5] = r6.Sub(upper), upper
-	upper = r7.Add(c.rounders[6]).Sub(c.rounders[6])
-	p.z[6], p.z[7] = r7.Sub(upper), upper
-	r0 = archsimd.LoadFloat64x8(&buckets[0][2])
-	r1 = archsimd.LoadFloat64x8(&buckets[1][2])
-	r2 = archsimd.LoadFloat64x8(&buckets[2][2])
-	r3 = archsimd.LoadFloat64x8(&buckets[3][2])
-	r4 = archsimd.LoadFloat64x8(&buckets[4][2])
-	r5 = archsimd.LoadFloat64x8(&buckets[5][2])
-	r6 = archsimd.LoadFloat64x8(&buckets[6][2])
-	r7 = archsimd.LoadFloat64x8(&buckets[7][2])
+	upper = r0.Add(c[5]).Sub(c[5])
+	p[16], p[17] = r0.Sub(upper), upper
+	upper = r1.Add(c[7]).Sub(c[7])
+	p[18], p[19] = r1.Sub(upper), upper
+	upper = r2.Add(c[9]).Sub(c[9])
+	p[20], p[21] = r2.Sub(upper), upper
+	upper = r3.Add(c[11]).Sub(c[11])
+	p[22], p[23] = r3.Sub(upper), upper
+	upper = r4.Add(c[1]).Sub(c[1])
+	p[24], p[25] = r4.Sub(upper), upper
+	upper = r5.Add(c[3]).Sub(c[3])
+	p[26], p[27] = r5.Sub(upper), upper
+	upper = r6.Add(c[5]).Sub(c[5])
+	p[28], p[29] = r6.Sub(upper), upper
+	upper = r7.Add(c[7]).Sub(c[7])
+	p[30], p[31] = r7.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x8((*[8]float64)(buckets[0][16:]))
+	r1 = archsimd.LoadFloat64x8((*[8]float64)(buckets[1][16:]))
+	r2 = archsimd.LoadFloat64x8((*[8]float64)(buckets[2][16:]))
+	r3 = archsimd.LoadFloat64x8((*[8]float64)(buckets[3][16:]))
+	r4 = archsimd.LoadFloat64x8((*[8]float64)(buckets[4][16:]))
+	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][16:]))
+	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][16:]))
+	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][16:]))
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -687,40 +1504,165 @@ func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	upper = r0.Add(c.rounders[8]).Sub(c.rounders[8])
-	p.z[8], p.z[9] = r0.Sub(upper), upper
-	upper = r1.Add(c.rounders[10]).Sub(c.rounders[10])
-	p.z[10], p.z[11] = r1.Sub(upper), upper
-	upper = r2.Add(c.rounders[0]).Sub(c.rounders[0])
-	p.t[0], p.t[1] = r2.Sub(upper), upper
-	upper = r3.Add(c.rounders[2]).Sub(c.rounders[2])
-	p.t[2], p.t[3] = r3.Sub(upper), upper
-	upper = r4.Add(c.rounders[4]).Sub(c.rounders[4])
-	p.t[4], p.t[5] = r4.Sub(upper), upper
-	upper = r5.Add(c.rounders[6]).Sub(c.rounders[6])
-	p.t[6], p.t[7] = r5.Sub(upper), upper
-	upper = r6.Add(c.rounders[8]).Sub(c.rounders[8])
-	p.t[8], p.t[9] = r6.Sub(upper), upper
-	upper = r7.Add(c.rounders[10]).Sub(c.rounders[10])
-	p.t[10], p.t[11] = r7.Sub(upper), upper
+	upper = r0.Add(c[9]).Sub(c[9])
+	p[32], p[33] = r0.Sub(upper), upper
+	upper = r1.Add(c[11]).Sub(c[11])
+	p[34], p[35] = r1.Sub(upper), upper
+	upper = r2.Add(c[1]).Sub(c[1])
+	p[36], p[37] = r2.Sub(upper), upper
+	upper = r3.Add(c[3]).Sub(c[3])
+	p[38], p[39] = r3.Sub(upper), upper
+	upper = r4.Add(c[5]).Sub(c[5])
+	p[40], p[41] = r4.Sub(upper), upper
+	upper = r5.Add(c[7]).Sub(c[7])
+	p[42], p[43] = r5.Sub(upper), upper
+	upper = r6.Add(c[9]).Sub(c[9])
+	p[44], p[45] = r6.Sub(upper), upper
+	upper = r7.Add(c[11]).Sub(c[11])
+	p[46], p[47] = r7.Sub(upper), upper
+}
+
+func gatherBucketsHalf(p *[95]archsimd.Float64x4, c *[67]archsimd.Float64x4, buckets []*bucket) {
+	_ = buckets[3]
+	var r0 archsimd.Float64x4
+	var r1 archsimd.Float64x4
+	var r2 archsimd.Float64x4
+	var r3 archsimd.Float64x4
+	var upper archsimd.Float64x4
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][0:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][0:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][0:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][0:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[2]).Sub(c[2])
+	p[0], p[2] = r0.Sub(upper), upper
+	upper = r1.Add(c[6]).Sub(c[6])
+	p[4], p[6] = r1.Sub(upper), upper
+	upper = r2.Add(c[10]).Sub(c[10])
+	p[8], p[10] = r2.Sub(upper), upper
+	upper = r3.Add(c[14]).Sub(c[14])
+	p[12], p[14] = r3.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][4:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][4:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][4:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][4:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[18]).Sub(c[18])
+	p[16], p[18] = r0.Sub(upper), upper
+	upper = r1.Add(c[22]).Sub(c[22])
+	p[20], p[22] = r1.Sub(upper), upper
+	upper = r2.Add(c[2]).Sub(c[2])
+	p[24], p[26] = r2.Sub(upper), upper
+	upper = r3.Add(c[6]).Sub(c[6])
+	p[28], p[30] = r3.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][8:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][8:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][8:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][8:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[10]).Sub(c[10])
+	p[32], p[34] = r0.Sub(upper), upper
+	upper = r1.Add(c[14]).Sub(c[14])
+	p[36], p[38] = r1.Sub(upper), upper
+	upper = r2.Add(c[18]).Sub(c[18])
+	p[40], p[42] = r2.Sub(upper), upper
+	upper = r3.Add(c[22]).Sub(c[22])
+	p[44], p[46] = r3.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][12:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][12:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][12:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][12:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[2]).Sub(c[2])
+	p[48], p[50] = r0.Sub(upper), upper
+	upper = r1.Add(c[6]).Sub(c[6])
+	p[52], p[54] = r1.Sub(upper), upper
+	upper = r2.Add(c[10]).Sub(c[10])
+	p[56], p[58] = r2.Sub(upper), upper
+	upper = r3.Add(c[14]).Sub(c[14])
+	p[60], p[62] = r3.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][16:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][16:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][16:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][16:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[18]).Sub(c[18])
+	p[64], p[66] = r0.Sub(upper), upper
+	upper = r1.Add(c[22]).Sub(c[22])
+	p[68], p[70] = r1.Sub(upper), upper
+	upper = r2.Add(c[2]).Sub(c[2])
+	p[72], p[74] = r2.Sub(upper), upper
+	upper = r3.Add(c[6]).Sub(c[6])
+	p[76], p[78] = r3.Sub(upper), upper
+	r0 = archsimd.LoadFloat64x4((*[4]float64)(buckets[0][20:]))
+	r1 = archsimd.LoadFloat64x4((*[4]float64)(buckets[1][20:]))
+	r2 = archsimd.LoadFloat64x4((*[4]float64)(buckets[2][20:]))
+	r3 = archsimd.LoadFloat64x4((*[4]float64)(buckets[3][20:]))
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	upper = r0.Add(c[10]).Sub(c[10])
+	p[80], p[82] = r0.Sub(upper), upper
+	upper = r1.Add(c[14]).Sub(c[14])
+	p[84], p[86] = r1.Sub(upper), upper
+	upper = r2.Add(c[18]).Sub(c[18])
+	p[88], p[90] = r2.Sub(upper), upper
+	upper = r3.Add(c[22]).Sub(c[22])
+	p[92], p[94] = r3.Sub(upper), upper
 }
 
 func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
+	if nativeLaneCount == laneCount {
+		scatterBucketsWide((*[48]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(p), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), buckets[0:])
+		return
+	}
+	scatterBucketsHalf((*[95]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(p), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)), buckets[0:])
+	scatterBucketsHalf((*[95]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(p), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)), buckets[4:])
+}
+
+func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buckets []*bucket) {
+	_ = buckets[7]
 	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
 	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
 	low2 := archsimd.LoadUint64x8(&transposeIndices[2])
 	high2 := archsimd.LoadUint64x8(&transposeIndices[3])
 	low4 := archsimd.LoadUint64x8(&transposeIndices[4])
 	high4 := archsimd.LoadUint64x8(&transposeIndices[5])
-	var r0, r1, r2, r3, r4, r5, r6, r7 archsimd.Float64x8
-	r0 = p.x[0].Add(p.x[1])
-	r1 = p.x[2].Add(p.x[3])
-	r2 = p.x[4].Add(p.x[5])
-	r3 = p.x[6].Add(p.x[7])
-	r4 = p.x[8].Add(p.x[9])
-	r5 = p.x[10].Add(p.x[11])
-	r6 = p.y[0].Add(p.y[1])
-	r7 = p.y[2].Add(p.y[3])
+	var r0 archsimd.Float64x8
+	var r1 archsimd.Float64x8
+	var r2 archsimd.Float64x8
+	var r3 archsimd.Float64x8
+	var r4 archsimd.Float64x8
+	var r5 archsimd.Float64x8
+	var r6 archsimd.Float64x8
+	var r7 archsimd.Float64x8
+	r0 = p[0].Add(p[1])
+	r1 = p[2].Add(p[3])
+	r2 = p[4].Add(p[5])
+	r3 = p[6].Add(p[7])
+	r4 = p[8].Add(p[9])
+	r5 = p[10].Add(p[11])
+	r6 = p[12].Add(p[13])
+	r7 = p[14].Add(p[15])
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -733,22 +1675,22 @@ func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	r0.Store(&buckets[0][0])
-	r1.Store(&buckets[1][0])
-	r2.Store(&buckets[2][0])
-	r3.Store(&buckets[3][0])
-	r4.Store(&buckets[4][0])
-	r5.Store(&buckets[5][0])
-	r6.Store(&buckets[6][0])
-	r7.Store(&buckets[7][0])
-	r0 = p.y[4].Add(p.y[5])
-	r1 = p.y[6].Add(p.y[7])
-	r2 = p.y[8].Add(p.y[9])
-	r3 = p.y[10].Add(p.y[11])
-	r4 = p.z[0].Add(p.z[1])
-	r5 = p.z[2].Add(p.z[3])
-	r6 = p.z[4].Add(p.z[5])
-	r7 = p.z[6].Add(p.z[7])
+	r0.Store((*[8]float64)(buckets[0][0:]))
+	r1.Store((*[8]float64)(buckets[1][0:]))
+	r2.Store((*[8]float64)(buckets[2][0:]))
+	r3.Store((*[8]float64)(buckets[3][0:]))
+	r4.Store((*[8]float64)(buckets[4][0:]))
+	r5.Store((*[8]float64)(buckets[5][0:]))
+	r6.Store((*[8]float64)(buckets[6][0:]))
+	r7.Store((*[8]float64)(buckets[7][0:]))
+	r0 = p[16].Add(p[17])
+	r1 = p[18].Add(p[19])
+	r2 = p[20].Add(p[21])
+	r3 = p[22].Add(p[23])
+	r4 = p[24].Add(p[25])
+	r5 = p[26].Add(p[27])
+	r6 = p[28].Add(p[29])
+	r7 = p[30].Add(p[31])
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -761,22 +1703,22 @@ func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	r0.Store(&buckets[0][1])
-	r1.Store(&buckets[1][1])
-	r2.Store(&buckets[2][1])
-	r3.Store(&buckets[3][1])
-	r4.Store(&buckets[4][1])
-	r5.Store(&buckets[5][1])
-	r6.Store(&buckets[6][1])
-	r7.Store(&buckets[7][1])
-	r0 = p.z[8].Add(p.z[9])
-	r1 = p.z[10].Add(p.z[11])
-	r2 = p.t[0].Add(p.t[1])
-	r3 = p.t[2].Add(p.t[3])
-	r4 = p.t[4].Add(p.t[5])
-	r5 = p.t[6].Add(p.t[7])
-	r6 = p.t[8].Add(p.t[9])
-	r7 = p.t[10].Add(p.t[11])
+	r0.Store((*[8]float64)(buckets[0][8:]))
+	r1.Store((*[8]float64)(buckets[1][8:]))
+	r2.Store((*[8]float64)(buckets[2][8:]))
+	r3.Store((*[8]float64)(buckets[3][8:]))
+	r4.Store((*[8]float64)(buckets[4][8:]))
+	r5.Store((*[8]float64)(buckets[5][8:]))
+	r6.Store((*[8]float64)(buckets[6][8:]))
+	r7.Store((*[8]float64)(buckets[7][8:]))
+	r0 = p[32].Add(p[33])
+	r1 = p[34].Add(p[35])
+	r2 = p[36].Add(p[37])
+	r3 = p[38].Add(p[39])
+	r4 = p[40].Add(p[41])
+	r5 = p[42].Add(p[43])
+	r6 = p[44].Add(p[45])
+	r7 = p[46].Add(p[47])
 	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
 	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
 	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
@@ -789,12 +1731,92 @@ func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
 	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
 	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
 	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
-	r0.Store(&buckets[0][2])
-	r1.Store(&buckets[1][2])
-	r2.Store(&buckets[2][2])
-	r3.Store(&buckets[3][2])
-	r4.Store(&buckets[4][2])
-	r5.Store(&buckets[5][2])
-	r6.Store(&buckets[6][2])
-	r7.Store(&buckets[7][2])
+	r0.Store((*[8]float64)(buckets[0][16:]))
+	r1.Store((*[8]float64)(buckets[1][16:]))
+	r2.Store((*[8]float64)(buckets[2][16:]))
+	r3.Store((*[8]float64)(buckets[3][16:]))
+	r4.Store((*[8]float64)(buckets[4][16:]))
+	r5.Store((*[8]float64)(buckets[5][16:]))
+	r6.Store((*[8]float64)(buckets[6][16:]))
+	r7.Store((*[8]float64)(buckets[7][16:]))
+}
+
+func scatterBucketsHalf(p *[95]archsimd.Float64x4, c *[67]archsimd.Float64x4, buckets []*bucket) {
+	_ = buckets[3]
+	var r0 archsimd.Float64x4
+	var r1 archsimd.Float64x4
+	var r2 archsimd.Float64x4
+	var r3 archsimd.Float64x4
+	r0 = p[0].Add(p[2])
+	r1 = p[4].Add(p[6])
+	r2 = p[8].Add(p[10])
+	r3 = p[12].Add(p[14])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][0:]))
+	r1.Store((*[4]float64)(buckets[1][0:]))
+	r2.Store((*[4]float64)(buckets[2][0:]))
+	r3.Store((*[4]float64)(buckets[3][0:]))
+	r0 = p[16].Add(p[18])
+	r1 = p[20].Add(p[22])
+	r2 = p[24].Add(p[26])
+	r3 = p[28].Add(p[30])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][4:]))
+	r1.Store((*[4]float64)(buckets[1][4:]))
+	r2.Store((*[4]float64)(buckets[2][4:]))
+	r3.Store((*[4]float64)(buckets[3][4:]))
+	r0 = p[32].Add(p[34])
+	r1 = p[36].Add(p[38])
+	r2 = p[40].Add(p[42])
+	r3 = p[44].Add(p[46])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][8:]))
+	r1.Store((*[4]float64)(buckets[1][8:]))
+	r2.Store((*[4]float64)(buckets[2][8:]))
+	r3.Store((*[4]float64)(buckets[3][8:]))
+	r0 = p[48].Add(p[50])
+	r1 = p[52].Add(p[54])
+	r2 = p[56].Add(p[58])
+	r3 = p[60].Add(p[62])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][12:]))
+	r1.Store((*[4]float64)(buckets[1][12:]))
+	r2.Store((*[4]float64)(buckets[2][12:]))
+	r3.Store((*[4]float64)(buckets[3][12:]))
+	r0 = p[64].Add(p[66])
+	r1 = p[68].Add(p[70])
+	r2 = p[72].Add(p[74])
+	r3 = p[76].Add(p[78])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][16:]))
+	r1.Store((*[4]float64)(buckets[1][16:]))
+	r2.Store((*[4]float64)(buckets[2][16:]))
+	r3.Store((*[4]float64)(buckets[3][16:]))
+	r0 = p[80].Add(p[82])
+	r1 = p[84].Add(p[86])
+	r2 = p[88].Add(p[90])
+	r3 = p[92].Add(p[94])
+	r0, r1 = r0.SelectFromPairGrouped(0, 2, r1), r0.SelectFromPairGrouped(1, 3, r1)
+	r2, r3 = r2.SelectFromPairGrouped(0, 2, r3), r2.SelectFromPairGrouped(1, 3, r3)
+	r0, r2 = r0.Select128FromPair(0, 2, r2), r0.Select128FromPair(1, 3, r2)
+	r1, r3 = r1.Select128FromPair(0, 2, r3), r1.Select128FromPair(1, 3, r3)
+	r0.Store((*[4]float64)(buckets[0][20:]))
+	r1.Store((*[4]float64)(buckets[1][20:]))
+	r2.Store((*[4]float64)(buckets[2][20:]))
+	r3.Store((*[4]float64)(buckets[3][20:]))
 }

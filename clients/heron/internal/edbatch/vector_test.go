@@ -3,10 +3,10 @@
 package edbatch
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"simd/archsimd"
 	"testing"
 
 	"filippo.io/edwards25519/field"
@@ -15,8 +15,8 @@ import (
 // TestVectorArithmetic compares the largest operands that an addition produces with the library,
 // on random elements and on those with every bit set or clear.
 func TestVectorArithmetic(t *testing.T) {
-	if !archsimd.X86.AVX512() {
-		t.Skip("the processor lacks AVX-512")
+	if nativeLaneCount == 0 {
+		t.Skip("the processor lacks AVX2 or FMA")
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
@@ -62,9 +62,7 @@ func getLimit(index int) int64 { return 1<<(limbOffsets[index+1]-limbOffsets[ind
 
 // getLimb returns a limb in its own unit, of which it must be a multiple.
 func (v *vector) getLimb(t *testing.T, index, lane int) int64 {
-	var lanes [laneCount]float64
-	v[index].Store(&lanes)
-	limb := math.Ldexp(lanes[lane], -limbOffsets[index])
+	limb := math.Ldexp(v[index][lane], -limbOffsets[index])
 	if limb != math.Trunc(limb) {
 		t.Fatalf("limb %d is %g of its unit, expected an integer", index, limb)
 	}
@@ -111,15 +109,17 @@ func TestNoSumOfProductsIsRounded(t *testing.T) {
 
 // Each limb of the operands has size 3, with every combination of signs.
 func TestProductsOfTheLargestLimbsAreExactAndHaveSize1(t *testing.T) {
-	if !archsimd.X86.AVX512() {
-		t.Skip("the processor lacks AVX-512")
+	if nativeLaneCount == 0 {
+		t.Skip("the processor lacks AVX2 or FMA")
 	}
 	p := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 	for pattern := range int64(1 << limbCount) {
 		var a, largest, product, square vector
 		for index := range a {
 			limb := math.Ldexp(float64(3*getLimit(index)-1), limbOffsets[index])
-			largest[index], a[index] = archsimd.BroadcastFloat64x8(limb), archsimd.BroadcastFloat64x8(limb*float64(1-2*(pattern>>index&1)))
+			for lane := range laneCount {
+				largest[index][lane], a[index][lane] = limb, limb*float64(1-2*(pattern>>index&1))
+			}
 		}
 		product.multiply(&a, &largest)
 		square.square(&a)
@@ -129,6 +129,23 @@ func TestProductsOfTheLargestLimbsAreExactAndHaveSize1(t *testing.T) {
 				t.Fatalf("pattern=%012b: product=%x, expected %x", pattern, actual, expected)
 			}
 			checkSize1(t, result)
+		}
+	}
+}
+
+// The other tests use the widest kernels that the processor has.
+func TestNarrowerKernels(t *testing.T) {
+	defer func(detected int) { nativeLaneCount = detected }(nativeLaneCount)
+	for _, count := range []int{laneCount / 2, 0} {
+		if count >= nativeLaneCount {
+			continue
+		}
+		nativeLaneCount = count
+		for _, test := range []func(*testing.T){
+			TestVectorArithmetic, TestProductsOfTheLargestLimbsAreExactAndHaveSize1, TestSumTermsHandlesExtremeCoefficients, TestSumTermsHandlesExtremeDigits,
+			TestBatchesAgreeWithLibrary, TestSmallOrderAndNonCanonicalPointsAreAccepted, TestPublicVectors,
+		} {
+			t.Run(fmt.Sprintf("native_lane_count=%d", count), test)
 		}
 	}
 }

@@ -25,24 +25,34 @@ const (
 // value fits 53 bits, so nothing is ever rounded (TestNoSumOfProductsIsRounded). Their output must not be an operand.
 //
 // Go has no 512-bit widening multiplication, and Intel runs the 64-bit one at a third of the rate of a fused multiply-add.
-type vector [limbCount]archsimd.Float64x8
+type vector [limbCount][laneCount]float64
+
+// nativeLaneCount is the number of doubles in a register. With 4, each kernel runs twice. With 0, none is called.
+var nativeLaneCount = func() int {
+	switch {
+	case archsimd.X86.AVX512():
+		return laneCount
+	case archsimd.X86.AVX2() && archsimd.X86.FMA():
+		return laneCount / 2
+	}
+	return 0
+}()
 
 // limbOffsets is ceil(21.25 * i).
 var limbOffsets = [limbCount + 1]int{0, 22, 43, 64, 85, 107, 128, 149, 170, 192, 213, 234, 255}
 
-// limbConstants has each value in all lanes.
+// limbConstants has each value in all lanes. generate.go has the index of each row.
 type limbConstants struct {
 	// wrap is 19 * 2^-255, which is 1 modulo p.
-	wrap archsimd.Float64x8
+	wrap [laneCount]float64
 	// Adding and subtracting rounders[i] rounds limb i to the next limb's unit.
 	rounders     vector
 	inverseUnits vector
-	wordUnits    [len(words{})]archsimd.Float64x8
-	// signs has 1 and then -1 in separate vectors.
-	signs [2]archsimd.Float64x8
+	wordUnits    [len(words{})][laneCount]float64
+	// signs has 1 and then -1. integerBiases has 2^52 and 3 * 2^51, whose mantissas take an unsigned and a signed integer.
+	signs, integerBiases [2][laneCount]float64
 }
 
-// vectorConstants is built without a vector instruction, since that happens on every processor.
 var vectorConstants = func() *limbConstants {
 	values := []float64{math.Ldexp(19, -255)}
 	for _, offset := range limbOffsets[1:] {
@@ -54,7 +64,7 @@ var vectorConstants = func() *limbConstants {
 	for index := range len(words{}) {
 		values = append(values, math.Ldexp(1, wordBits*index))
 	}
-	values = append(values, 1, -1)
+	values = append(values, 1, -1, 1<<52, 3<<51)
 	lanes := new([unsafe.Sizeof(limbConstants{}) / 8]float64)
 	for index := range lanes {
 		lanes[index] = values[index/laneCount]
@@ -91,9 +101,7 @@ func (v *vector) loadElements(elements []field.Element) {
 func (v *vector) storeElements(elements []field.Element) {
 	const mask = 1<<wordBits - 1
 	var limbs [limbCount][laneCount]int64
-	for index := range limbs {
-		v[index].Mul(vectorConstants.inverseUnits[index]).ConvertToInt64().Store(&limbs[index])
-	}
+	v.storeLimbs(&limbs)
 	for lane := range min(len(elements), laneCount) {
 		// Starting from 2p keeps the value positive. sums[5] has the unit 2^255.
 		sums := [len(words{}) + 1]int64{-38, 0, 0, 0, 0, 2}
@@ -119,7 +127,7 @@ var powerRegisterPool = sync.Pool{New: func() any { return new(powerRegisters) }
 
 // raiseElements raises at most 16 values to the power (p-5)/8, in two interleaved chains.
 func raiseElements(values []field.Element) {
-	if len(values) < 2 || !archsimd.X86.AVX512() {
+	if len(values)*nativeLaneCount < 2*laneCount {
 		raisePortable(values)
 		return
 	}
@@ -138,18 +146,11 @@ func raiseElements(values []field.Element) {
 			}
 			input, output, spare = output, spare, output
 		}
-		for half := range output {
+		for half := range (len(values) + laneCount - 1) / laneCount {
 			output[half].multiply(&input[half], &registers[step.factor][half])
 			registers[step.output][half].set(&output[half])
 		}
 	}
 	registers[1][0].storeElements(low)
 	registers[1][1].storeElements(high)
-}
-
-// set is an assignment without SSE instructions, which are slow between AVX ones.
-func (v *vector) set(a *vector) {
-	for index := range v {
-		v[index] = a[index]
-	}
 }

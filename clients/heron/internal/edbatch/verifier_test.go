@@ -141,7 +141,7 @@ func FuzzBatchAgreesWithLibrary(f *testing.F) {
 }
 
 func BenchmarkFindInvalid(b *testing.B) {
-	for _, count := range []int{8, 64, 2000, 20000} {
+	for _, count := range []int{3, 8, 24, 125, 2000, 20000} {
 		for _, invalidCount := range []int{0, 1} {
 			b.Run(fmt.Sprintf("count=%d/invalid=%d", count, invalidCount), func(b *testing.B) {
 				items, verifier := makeItems(count, 100000), NewVerifier(2<<20)
