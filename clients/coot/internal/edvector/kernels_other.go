@@ -1,8 +1,10 @@
-//go:build !amd64 || !goexperiment.simd
+//go:build !amd64
 
 package edvector
 
 import "errors"
+
+var usesAVX512, usesIFMA bool
 
 // IsSupported reports whether this build can evaluate a Sum on this processor.
 func IsSupported() bool { return false }
