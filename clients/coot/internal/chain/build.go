@@ -41,7 +41,7 @@ func (c *Chain) GetBuildParent(slot uint64) types.Root {
 
 // findCertifiedBlock returns the block of the tree that the highest cached certificate of a slot names, or nil.
 func (c *Chain) findCertifiedBlock(slot uint64) *Entry {
-	certificates := slices.DeleteFunc(c.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.GetSlot() != slot })
+	certificates := c.ListSlotCertificates(slot)
 	slices.SortStableFunc(certificates, func(left, right *types.Certificate) int {
 		return right.Data.GetPosition().Compare(left.Data.GetPosition())
 	})
@@ -83,7 +83,7 @@ func (c *Chain) PlanSegment(position types.Position, parentRoot types.Root, grou
 
 // FindCertificate returns a verified certificate of a block, or nil.
 func (c *Chain) FindCertificate(entry *Entry) *types.Certificate {
-	certificates := c.ListCertificates()
+	certificates := c.ListSlotCertificates(entry.Header.GetSlot())
 	if highest := c.GetView().Highest; highest != nil {
 		certificates = append(certificates, highest.Certificate)
 	}

@@ -55,6 +55,8 @@ type certificateCache struct {
 
 type cachedCertificate struct {
 	*types.Certificate
+	// slot repeats that of Data, so that a search reads no certificate of another slot.
+	slot        uint64
 	hasProof    bool
 	signerCount int
 	// receivedAt is the monotonic time of the first certificate for this vote data.
@@ -68,29 +70,36 @@ func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
 	return c.signerCount > other.signerCount
 }
 
+func (c *certificateCache) getOldestSlot() uint64 {
+	return uint64(max(0, c.config.GetSlotAt(c.clock.Now())-types.MaxCertificateAge))
+}
+
 func (c *certificateCache) removeExpired() {
-	now := c.clock.Now()
-	c.cached = slices.DeleteFunc(c.cached, func(cached cachedCertificate) bool {
-		return c.config.IsOlderThan(cached.Data.GetSlot(), types.MaxCertificateAge, now)
-	})
+	oldestSlot := c.getOldestSlot()
+	c.cached = slices.DeleteFunc(c.cached, func(cached cachedCertificate) bool { return cached.slot < oldestSlot })
 	c.cached = c.cached[max(0, len(c.cached)-maxCachedCertificates):]
 }
 
-func (c *certificateCache) listCertificates() (certificates []*types.Certificate) {
+// listCertificates returns those of the slots firstSlot..lastSlot.
+func (c *certificateCache) listCertificates(firstSlot, lastSlot uint64) (certificates []*types.Certificate) {
+	firstSlot = max(firstSlot, c.getOldestSlot())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.removeExpired()
 	for _, cached := range c.cached {
-		certificates = append(certificates, cached.Certificate)
+		if cached.slot >= firstSlot && cached.slot <= lastSlot {
+			certificates = append(certificates, cached.Certificate)
+		}
 	}
 	return certificates
 }
 
 func (c *certificateCache) addCertificate(certificate *types.Certificate, hasProof bool) {
-	added := cachedCertificate{certificate, hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count(), c.clock.Elapsed()}
+	added := cachedCertificate{certificate, certificate.Data.GetSlot(), hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count(), c.clock.Elapsed()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.cached, func(cached cachedCertificate) bool { return cached.Data == certificate.Data })
+	index := slices.IndexFunc(c.cached, func(cached cachedCertificate) bool {
+		return cached.slot == added.slot && cached.Data == certificate.Data
+	})
 	if index < 0 {
 		c.cached = append(c.cached, added)
 	} else if added.isBetterThan(c.cached[index]) {
@@ -101,7 +110,14 @@ func (c *certificateCache) addCertificate(certificate *types.Certificate, hasPro
 }
 
 // ListCertificates returns the cached certificates, whose blocks the node may lack.
-func (c *Chain) ListCertificates() []*types.Certificate { return c.certificates.listCertificates() }
+func (c *Chain) ListCertificates() []*types.Certificate {
+	return c.certificates.listCertificates(0, types.MaxSlot)
+}
+
+// ListSlotCertificates is ListCertificates for one slot.
+func (c *Chain) ListSlotCertificates(slot uint64) []*types.Certificate {
+	return c.certificates.listCertificates(slot, slot)
+}
 
 // GetCertificateAge returns the time since the node got a certificate for a position, or clock.Never if it has none.
 func (c *Chain) GetCertificateAge(position types.Position) time.Duration {
@@ -164,9 +180,9 @@ func (e *edit) applyIncludedCertificate(block *types.Block, parentCommittee *sta
 }
 
 // applyCachedCertificates handles the certificates that arrived before their block.
-func (e *edit) applyCachedCertificates(root types.Root) {
-	for _, certificate := range e.chain.ListCertificates() {
-		if certificate.Data.BlockRoot == root {
+func (e *edit) applyCachedCertificates(entry *Entry) {
+	for _, certificate := range e.chain.ListSlotCertificates(entry.Header.GetSlot()) {
+		if certificate.Data.BlockRoot == entry.Root {
 			e.testHighest(certificate)
 		}
 	}

@@ -108,7 +108,7 @@ func (c *Chain) addBlocks(imported Update, applyCertificate func(*edit)) {
 		}
 		edit.retryWaiting()
 		applyCertificate(edit)
-		edit.applyCachedCertificates(last.Root)
+		edit.applyCachedCertificates(last)
 	})
 	c.retainSideTip(last)
 }
