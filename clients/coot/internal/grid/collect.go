@@ -56,6 +56,10 @@ func (p *Pool) addSum(current *round, received *message) {
 	if received.isUnvouched && !p.admitUnverifiedSum(origin) {
 		return
 	}
+	// Only a slot's first segment is collected again once it is complete (GRID-PROPOSER-1, GRID-PROPOSER-2).
+	if current.completeness == complete && (current.data.IsFinalize() || current.data.GetPosition().GetNumber() > 1) {
+		return
+	}
 	source := claimSource{link: origin.Key}
 	if current.findClaim(received.member, source) < 0 && !p.reserveBytes(current.slot, origin.Member, p.getEntryBytes()) {
 		return

@@ -40,16 +40,16 @@ func (m *message) decodePayload(payload []byte) error {
 	case KindVote:
 		m.vote = new(types.PointVote)
 		m.data = &m.vote.Vote.Data
-		return types.DecodeInto(m.vote, payload)
+		return m.vote.Decode(payload)
 	case KindSum:
 		var sum types.MemberSum
-		err := types.DecodeInto(&sum, payload)
+		err := sum.Decode(payload)
 		m.member, m.votes, m.data = sum.Member, &sum.Votes, &sum.Votes.Data
 		return err
 	case KindCertificate:
 		m.votes = new(types.PointCertificate)
 		m.data = &m.votes.Data
-		return types.DecodeInto(m.votes, payload)
+		return m.votes.Decode(payload)
 	}
 	m.data = new(types.VoteData)
 	return types.DecodeInto(m.data, payload)
@@ -146,26 +146,20 @@ func (p *Pool) nameRound(received *message) *round {
 	if index := slices.IndexFunc(named, func(current *round) bool { return current.data == *data }); index >= 0 {
 		return named[index]
 	}
-	isFull := len(named) == maxOwnRounds
-	if !p.isOwn(origin) && !p.config.IsDevelopment {
-		isFull = len(named) == maxForeignRounds || p.countNamedRounds(origin, data.GetSlot()) >= maxForeignRoundsPerSegment*p.getSegmentLimit()
+	isFull, isForeign := len(named) == maxOwnRounds, !p.isOwn(origin) && !p.config.IsDevelopment
+	if isForeign {
+		isFull = len(named) == maxForeignRounds || slot.totals.namedCounts[origin] >= maxForeignRoundsPerSegment*p.getSegmentLimit()
 	}
 	if isFull || !p.reserveBytes(slot, origin.Member, p.getEntryBytes()) {
 		return nil
+	}
+	if isForeign {
+		slot.totals.namedCounts[origin]++
 	}
 	current := p.openRound(data)
 	current.hasMessage = true
 	slot.namedRounds[origin] = append(named, current)
 	return current
-}
-
-func (p *Pool) countNamedRounds(origin Origin, blockSlot uint64) (roundCount int) {
-	for _, slot := range p.slots {
-		if slot.getPosition().GetSlot() == blockSlot {
-			roundCount += len(slot.namedRounds[origin])
-		}
-	}
-	return roundCount
 }
 
 // resolveCommittee looks up a round's sets, and reports whether they are known.

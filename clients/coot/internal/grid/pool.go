@@ -75,6 +75,14 @@ type slotRounds struct {
 	groupVotes map[uint64][]*vote
 	// memberBytes estimates the memory that each member's origins have caused.
 	memberBytes map[uint64]int
+	totals      *blockSlotTotals
+}
+
+// blockSlotTotals is shared by the positions of one block slot. It includes those that have been dropped.
+type blockSlotTotals struct {
+	memberBytes map[uint64]int
+	// namedCounts has only the origins that GRID-FRAME-3 limits for a block slot.
+	namedCounts map[Origin]int
 }
 
 // round is everything that the node has for one vote data (GRID-ROUND-1).
@@ -164,11 +172,20 @@ func (p *Pool) findRound(data *types.VoteData) *round {
 func (p *Pool) openSlot(dataSlot uint64) *slotRounds {
 	index, isFound := p.searchSlot(dataSlot)
 	if !isFound {
-		p.slots = slices.Insert(p.slots, index, &slotRounds{
-			dataSlot: dataSlot, namedRounds: map[Origin][]*round{}, groupVotes: map[uint64][]*vote{}, memberBytes: map[uint64]int{},
-		})
+		opened := &slotRounds{dataSlot: dataSlot, namedRounds: map[Origin][]*round{}, groupVotes: map[uint64][]*vote{}, memberBytes: map[uint64]int{}}
+		opened.totals = p.openTotals(opened.getPosition().GetSlot())
+		p.slots = slices.Insert(p.slots, index, opened)
 	}
 	return p.slots[index]
+}
+
+func (p *Pool) openTotals(blockSlot uint64) *blockSlotTotals {
+	for _, other := range slices.Backward(p.slots) {
+		if other.getPosition().GetSlot() == blockSlot {
+			return other.totals
+		}
+	}
+	return &blockSlotTotals{memberBytes: map[uint64]int{}, namedCounts: map[Origin]int{}}
 }
 
 // openRound returns the round for data, and creates it if need be.
@@ -183,9 +200,10 @@ func (p *Pool) openRound(data *types.VoteData) *round {
 
 // HandleTimer does what is due.
 func (p *Pool) HandleTimer() {
+	now := p.getTime()
 	p.deadline = clock.Never
 	for current := range p.visitRounds {
-		if current.deadline <= p.getTime() || len(current.deferred) > 0 {
+		if current.deadline <= now || len(current.deferred) > 0 {
 			p.advanceRound(current)
 		}
 		p.deadline = min(p.deadline, current.deadline)
@@ -272,17 +290,13 @@ func (p *Pool) getMemberLimit(member uint64) int {
 
 // reserveBytes charges a member for something that a slot keeps, unless that would pass its limit.
 func (p *Pool) reserveBytes(slot *slotRounds, member uint64, byteCount int) bool {
-	limit, blockSlot, slotBytes := p.getMemberLimit(member), slot.getPosition().GetSlot(), byteCount
-	for _, other := range p.slots {
-		if other.getPosition().GetSlot() == blockSlot {
-			slotBytes += other.memberBytes[member]
-		}
-	}
+	limit := p.getMemberLimit(member)
 	// A slot has two rounds for each of N segments, but many more positions.
-	if slot.memberBytes[member]+byteCount > limit || slotBytes > 2*p.getSegmentLimit()*limit {
+	if slot.memberBytes[member]+byteCount > limit || slot.totals.memberBytes[member]+byteCount > 2*p.getSegmentLimit()*limit {
 		return false
 	}
 	slot.memberBytes[member] += byteCount
+	slot.totals.memberBytes[member] += byteCount
 	return true
 }
 
