@@ -94,7 +94,8 @@ func (c *certificateCache) listCertificates(firstSlot, lastSlot uint64) (certifi
 }
 
 func (c *certificateCache) addCertificate(certificate *types.Certificate, hasProof bool) {
-	added := cachedCertificate{certificate, certificate.Data.GetSlot(), hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count(), c.clock.Elapsed()}
+	signerCount := certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()
+	added := cachedCertificate{certificate, certificate.Data.GetSlot(), hasProof, signerCount, c.clock.Elapsed()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.cached, func(cached cachedCertificate) bool {

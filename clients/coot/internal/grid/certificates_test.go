@@ -34,7 +34,8 @@ func TestTwoOfACertificatesThreeForeignLinksAreNear(t *testing.T) {
 		for _, key := range links {
 			receivers[key] = true
 		}
-		if nearLinks := slices.DeleteFunc(slices.Clone(links), func(key types.EdKey) bool { return key[1] >= foreignCount/3 }); len(links) != 3 || len(nearLinks) < 2 {
+		nearLinks := slices.DeleteFunc(slices.Clone(links), func(key types.EdKey) bool { return key[1] >= foreignCount/3 })
+		if len(links) != 3 || len(nearLinks) < 2 {
 			t.Errorf("GRID-CERT-1: link_count=%d near_count=%d, expected 3 and at least 2", len(links), len(nearLinks))
 		}
 	}

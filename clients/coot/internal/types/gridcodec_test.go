@@ -22,8 +22,8 @@ func listGridEncodings(bitCount int) [][]byte {
 		Data:   VoteData{Round: 1, Source: Justified{Position: Position{2}}},
 		Commit: PointAggregate{Bits: NewBits(bitCount)}, Plain: PointAggregate{Bits: NewBits(bitCount / 2)},
 	}
-	random := rand.NewChaCha8([32]byte{})
-	for _, field := range [][]byte{votes.Data.BlockRoot[:], votes.Data.Source.Root[:], votes.Data.SetsRoot[:], votes.Commit.Signature[:], votes.Plain.Signature[:]} {
+	random, data := rand.NewChaCha8([32]byte{}), &votes.Data
+	for _, field := range [][]byte{data.BlockRoot[:], data.Source.Root[:], data.SetsRoot[:], votes.Commit.Signature[:], votes.Plain.Signature[:]} {
 		_, _ = random.Read(field)
 	}
 	return [][]byte{Encode(&votes), Encode(&MemberSum{3, votes}), Encode(&PointVote{Vote{votes.Data, true}, 4, votes.Commit.Signature})}
