@@ -39,8 +39,8 @@ func (p *Pool) addCertificate(r *round, l *link, votes *wire.PointCertificate) e
 	if !r.isImprovedBy(votes.Commit.Bits) {
 		return nil
 	}
-	certificate, err := parseTerm(r, votes)
-	if err != nil || !p.verifyTerm(r, certificate) {
+	certificate := newReceivedTerm(r, votes)
+	if !p.verifyTerm(r, certificate) {
 		return newSignatureViolation(r)
 	}
 	if p.linksByKey[l.Key] == l {

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -16,35 +17,66 @@ func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum, isUnvouched bool) 
 		p.sendRefusal(l)
 		return nil
 	}
-	if err := checkBits(r, &sum.Votes); err != nil {
+	// A member's nodes send equal sums, which decodeSum has made one value. The checks of its bits need not be repeated.
+	originalIndex := slices.IndexFunc(r.claims, func(claim *term) bool { return claim.received == &sum.Votes })
+	var claim *term
+	if originalIndex >= 0 {
+		claim = new(*r.claims[originalIndex])
+	} else if err := checkSumBits(r, sum); err != nil {
 		return err
-	}
-	for index := range sum.Votes.Commit.Bits.Union(sum.Votes.Plain.Bits).Indices() {
-		if entry := &r.committee.Entries[index]; entry.Member != sum.Member {
-			return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the sum of member=%d has group=%d of member=%d", sum.Member, entry.GroupID,
-				entry.Member)
-		}
+	} else {
+		claim = newReceivedTerm(r, &sum.Votes)
 	}
 	isForeign := !p.isOwn(l.Origin)
 	if isForeign && sum.Member != l.Member {
 		return newViolation("GRID-FRAME-5", rule.CodeWrongMember, "the sum has member=%d, expected the link's %d", sum.Member, l.Member)
 	}
-	claim, err := parseTerm(r, &sum.Votes)
-	if err != nil && isUnvouched {
-		p.refuseMember(l.Member)
-		return nil
-	} else if err != nil {
-		return err
-	}
 	claim.isUnvouched = isUnvouched
+	previousCount := len(r.claims)
 	r.replaceClaim(l.Origin, claim)
 	if isForeign {
 		p.recordSum(l, r.blockSlot)
-
 		p.relayRepairSum(r, claim)
 	}
-	p.collectClaims(r)
+	if originalIndex < 0 || len(r.claims) <= previousCount { // A copy that replaces nothing sorts after its original, and is not taken.
+		p.collectClaims(r)
+	}
 	return nil
+}
+
+// checkSumBits implements GRID-FRAME-4 for a sum.
+func checkSumBits(r *round, sum *wire.MemberSum) error {
+	if err := checkBits(r, &sum.Votes); err != nil {
+		return err
+	}
+	for _, bits := range []ssz.Bitlist{sum.Votes.Commit.Bits, sum.Votes.Plain.Bits} {
+		for index := range bits.Indices() {
+			if entry := &r.committee.Entries[index]; entry.Member != sum.Member {
+				return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "the sum of member=%d has group=%d of member=%d",
+					sum.Member, entry.GroupID, entry.Member)
+			}
+		}
+	}
+	return nil
+}
+
+// decodedSum is the latest sum from a member's links, and its encoding.
+type decodedSum struct {
+	payload []byte
+	sum     *wire.MemberSum
+}
+
+// decodeSum returns the same value again for the same payload. Nobody may modify it.
+func (p *Pool) decodeSum(member uint64, payload []byte) (*wire.MemberSum, error) {
+	latest := &p.latestSums[member%types.MaxMembers]
+	if latest.sum == nil || !bytes.Equal(latest.payload, payload) {
+		sum, err := ssz.Decode[wire.MemberSum](payload)
+		if err != nil {
+			return nil, rule.Reject(err)
+		}
+		latest.payload, latest.sum = append(latest.payload[:0], payload...), sum
+	}
+	return latest.sum, nil
 }
 
 // insertClaim keeps the claims in the order of GRID-COLLECT-1. Different members' claims share no
@@ -71,7 +103,7 @@ func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
 	for {
 		bitCount := len(r.committee.Entries)
 		signers, commitSigners := ssz.NewBitlist(bitCount), ssz.NewBitlist(bitCount)
-		taken := make([]*term, 0, len(r.claims))
+		taken := make([]*term, 0, 64) // Most calls find no quorum, and keep this on the stack.
 		for _, claim := range r.claims {
 			if signers.CountCommon(claim.signers) == 0 {
 				signers.Merge(claim.signers)
@@ -83,7 +115,8 @@ func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
 			return nil
 		}
 		if r.combined == nil || !slices.Equal(taken, r.combinedClaims) {
-			r.combined, r.combinedClaims = p.addAndVerify(r, taken), taken
+			claims := append([]*term(nil), taken...)
+			r.combined, r.combinedClaims = p.addAndVerify(r, claims), claims
 		}
 		if r.combined != nil {
 			return r.combined

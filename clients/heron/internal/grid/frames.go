@@ -62,16 +62,17 @@ func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 	case wire.KindSumRefusal:
 		return p.handleSumRefusal(l, frame.Payload)
 	case wire.KindSum, wire.KindUnverifiedSum:
-		return wire.DecodeOrReject(frame.Payload, func(sum *wire.MemberSum) error {
-			isUnvouched := frame.Kind == wire.KindUnverifiedSum
-			if position := sum.Votes.Data.GetBlockPosition(); isUnvouched && (p.isOwn(l.Origin) || position.IsInitial()) {
-				return rule.NewError("SEGMENT-SUM-2", rule.CodeWrongSlot,
-					"an unverified sum has position=%d and member=%d, expected a later segment and a foreign link", position, l.Member)
-			}
-			subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) &&
-				sum.Member != l.Member}
-			return receive(subject, func(r *round) error { return p.addSum(r, l, sum, isUnvouched) })
-		})
+		sum, err := p.decodeSum(l.Member, frame.Payload)
+		if err != nil {
+			return err
+		}
+		isUnvouched := frame.Kind == wire.KindUnverifiedSum
+		if position := sum.Votes.Data.GetBlockPosition(); isUnvouched && (p.isOwn(l.Origin) || position.IsInitial()) {
+			return rule.NewError("SEGMENT-SUM-2", rule.CodeWrongSlot,
+				"an unverified sum has position=%d and member=%d, expected a later segment and a foreign link", position, l.Member)
+		}
+		subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) && sum.Member != l.Member}
+		return receive(subject, func(r *round) error { return p.addSum(r, l, sum, isUnvouched) })
 	case wire.KindCertificate:
 		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {
 			return receive(frameSubject{data: &votes.Data, hasPlainVote: votes.Plain.Bits.Count() > 0},

@@ -115,6 +115,9 @@ type Pool struct {
 	// deferredBytes counts each member's frames that wait for their sets or their slot.
 	deferredBytes map[uint64]int
 
+	// latestSums is indexed by the link's member.
+	latestSums [types.MaxMembers]decodedSum
+
 	// cautiousUntil and refusedUntil, by member, are monotonic times (SEGMENT-SUM-1, SEGMENT-SUM-2).
 	cautiousUntil time.Duration
 	refusedUntil  map[uint64]time.Duration

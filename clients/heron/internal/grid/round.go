@@ -149,11 +149,14 @@ func (p *Pool) admitData(origin Origin, data *types.VoteData, isRelayed bool) (*
 	}
 	namedCount, createdCount := 0, 0
 	for index := range shared.named {
-		if named := &shared.named[index]; named.origin == origin && *named.data == *data {
-			return p.getRound(data, origin.Member), nil
-		} else if named.origin == origin {
-			namedCount++
+		named := &shared.named[index]
+		if named.origin.Member != origin.Member || named.origin != origin { // The first comparison needs no call.
+			continue
 		}
+		if *named.data == *data {
+			return p.getRound(data, origin.Member), nil
+		}
+		namedCount++
 	}
 	for _, other := range shared.rounds {
 		if other.creator == origin.Member {

@@ -13,7 +13,8 @@ import (
 
 // part is the votes of a term that have one value of commit.
 type part struct {
-	bits      ssz.Bitlist
+	bits ssz.Bitlist
+	// signature is nil in a claim until parseSignatures.
 	signature *bls.Signature
 }
 
@@ -34,6 +35,8 @@ type term struct {
 	arrivedAt time.Duration
 	// vote is set for a single vote.
 	vote *wire.PointVote
+	// received is set for a link's sum or certificate. Most claims are never added, so their points are parsed only on demand.
+	received *wire.PointCertificate
 }
 
 func newTerm(r *round, commit, plain part) *term {
@@ -63,13 +66,19 @@ func checkBits(r *round, votes *wire.PointCertificate) error {
 	return nil
 }
 
-// parseTerm takes votes that have passed checkBits.
-func parseTerm(r *round, votes *wire.PointCertificate) (*term, error) {
-	commit, plain := part{votes.Commit.Bits, bls.ParsePoint(&votes.Commit.Signature)}, part{votes.Plain.Bits, bls.ParsePoint(&votes.Plain.Signature)}
-	if commit.signature == nil || plain.signature == nil {
-		return nil, newSignatureViolation(r)
+// newReceivedTerm takes votes that have passed checkBits.
+func newReceivedTerm(r *round, votes *wire.PointCertificate) *term {
+	t := newTerm(r, part{bits: votes.Commit.Bits}, part{bits: votes.Plain.Bits})
+	t.received = votes
+	return t
+}
+
+// parseSignatures reports whether both signatures are points of the curve.
+func (t *term) parseSignatures() bool {
+	if t.commit.signature == nil {
+		t.commit.signature, t.plain.signature = bls.ParsePoint(&t.received.Commit.Signature), bls.ParsePoint(&t.received.Plain.Signature)
 	}
-	return newTerm(r, commit, plain), nil
+	return t.commit.signature != nil && t.plain.signature != nil
 }
 
 func parseVote(r *round, vote *wire.PointVote, committeeIndex int) (*term, error) {
@@ -87,7 +96,7 @@ func parseVote(r *round, vote *wire.PointVote, committeeIndex int) (*term, error
 	return t, nil
 }
 
-// addTerms returns the sum of at least one term. Their signers are disjoint.
+// addTerms returns the sum of at least one term. Their signatures are parsed, and their signers are disjoint.
 func addTerms(r *round, terms []*term) *term {
 	addParts := func(getPart func(*term) part) part {
 		bits, signatures := ssz.NewBitlist(len(r.committee.Entries)), make([]*bls.Signature, len(terms))
@@ -111,13 +120,19 @@ func (p *Pool) verifyTerm(r *round, t *term) bool {
 		p.actions.PairingCount++
 		return p.Rules.BLS.VerifySum(p.Rules.ComputeVoteMessage(&r.data, isCommit), r.committee.SumKeys(votes.bits), votes.signature)
 	}
-	t.isVerified = t.isVerified || verifyPart(t.commit, true) && verifyPart(t.plain, false)
+	t.isVerified = t.isVerified || t.parseSignatures() && verifyPart(t.commit, true) && verifyPart(t.plain, false)
 	return t.isVerified
 }
 
 // addAndVerify returns the verified sum of terms. If the sum fails, it drops at least one invalid
 // term, bans its origins and returns nil (GRID-VERIFY-1).
 func (p *Pool) addAndVerify(r *round, terms []*term) *term {
+	for _, t := range terms {
+		if !t.parseSignatures() {
+			p.rejectTerm(r, t)
+			return nil
+		}
+	}
 	sum := addTerms(r, terms)
 	if p.verifyTerm(r, sum) {
 		return sum
