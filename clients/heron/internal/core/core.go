@@ -47,7 +47,7 @@ type Environment interface {
 	OnChainChange(previous, current *chain.View, imported *chain.Import)
 	// OnFailedBlock is chain.Hooks.OnFailure.
 	OnFailedBlock()
-	// OnVoteActions follows each event of the grid, for metrics.
+	// OnVoteActions follows each event of the grid with a pairing or a result, for metrics.
 	OnVoteActions(actions *grid.Actions)
 }
 

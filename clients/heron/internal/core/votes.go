@@ -101,7 +101,9 @@ func (v *VoteService) AccessPool(use func(*grid.Pool)) {
 		v.core.Chain.Logger.Warn("a node of this member has forwarded an invalid vote", "rule",
 			"GRID-BAN-1", "group", vote.GroupID, "slot", vote.Vote.Data.GetBlockSlot())
 	}
-	environment.OnVoteActions(&actions)
+	if actions.PairingCount > 0 || len(actions.Results) > 0 {
+		environment.OnVoteActions(new(actions))
+	}
 }
 
 // updateTimer also stops the timer when the last deadline goes, which saves a wake-up.

@@ -144,9 +144,9 @@ func (c *connection) finishReading() {
 	c.close()
 }
 
-// frameLimits has the limit of every kind that the direct port knows.
-var frameLimits = func() map[byte]int {
-	limits := map[byte]int{
+// frameLimits has the limit of every kind that the direct port knows, and 0 for the others.
+var frameLimits = func() *[256]int {
+	limits := &[256]int{
 		wire.KindLinkState: wire.PeerListFrameLimit, wire.KindTransferBatch: wire.BatchFrameLimit, wire.KindBuilderPart: wire.PartFrameLimit,
 		wire.KindBuildResponse: wire.ProposalFrameLimit, wire.KindConfirmRequest: wire.ProposalFrameLimit, wire.KindPublishBlock: wire.ProposalFrameLimit,
 		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindPush: wire.PushFrameLimit,

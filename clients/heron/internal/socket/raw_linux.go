@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -14,14 +15,44 @@ import (
 // (journal/heron-cpu.md).
 type rawConn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw         syscall.RawConn
+	read, write rawCall
+}
+
+// rawCall holds the arguments and results of one direction's call. A closure for each call would cost three allocations.
+type rawCall struct {
+	// mutex serializes the calls, as the descriptor's own lock does.
+	mutex      sync.Mutex
+	data       []byte
+	shouldWait bool
+	byteCount  int
+	errno      syscall.Errno
+	// try is the callback for syscall.RawConn.
+	try func(descriptor uintptr) (isDone bool)
+}
+
+func (c *rawCall) tryRead(descriptor uintptr) bool {
+	c.byteCount, c.errno = callRaw(syscall.SYS_READ, descriptor, c.data)
+	return c.errno != syscall.EAGAIN
+}
+
+func (c *rawCall) tryWrite(descriptor uintptr) bool {
+	c.errno = 0
+	for c.errno == 0 && c.byteCount < len(c.data) {
+		var count int
+		count, c.errno = callRaw(syscall.SYS_WRITE, descriptor, c.data[c.byteCount:])
+		c.byteCount += count
+	}
+	return c.errno != syscall.EAGAIN || !c.shouldWait
 }
 
 // UseRawCalls returns an equivalent connection whose reads and writes cost less CPU time.
 func UseRawCalls(connection net.Conn) net.Conn {
 	if socket, isSocket := connection.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
-			return &rawConn{connection, raw}
+			c := &rawConn{Conn: connection, raw: raw}
+			c.read.try, c.write.try = c.read.tryRead, c.write.tryWrite
+			return c
 		}
 	}
 	return connection
@@ -48,12 +79,12 @@ func (c *rawConn) newError(operation string, errno syscall.Errno) error {
 }
 
 func (c *rawConn) Read(buffer []byte) (readCount int, err error) {
-	var errno syscall.Errno
-	err = c.raw.Read(func(descriptor uintptr) bool {
-		readCount, errno = callRaw(syscall.SYS_READ, descriptor, buffer)
-		return errno != syscall.EAGAIN
-	})
-	err = cmp.Or(err, c.newError("read", errno))
+	call := &c.read
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.data, call.byteCount, call.errno = buffer, 0, 0
+	err = c.raw.Read(call.try)
+	call.data, readCount, err = nil, call.byteCount, cmp.Or(err, c.newError("read", call.errno))
 	if err == nil && readCount == 0 && len(buffer) > 0 {
 		return 0, io.EOF
 	}
@@ -71,15 +102,11 @@ func writeAvailable(connection net.Conn, data []byte) (int, error) {
 }
 
 func (c *rawConn) writeData(data []byte, shouldWait bool) (writtenCount int, err error) {
-	var errno syscall.Errno
-	err = c.raw.Write(func(descriptor uintptr) bool {
-		errno = 0
-		for errno == 0 && writtenCount < len(data) {
-			var count int
-			count, errno = callRaw(syscall.SYS_WRITE, descriptor, data[writtenCount:])
-			writtenCount += count
-		}
-		return errno != syscall.EAGAIN || !shouldWait
-	})
-	return writtenCount, cmp.Or(err, c.newError("write", errno))
+	call := &c.write
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.data, call.shouldWait, call.byteCount, call.errno = data, shouldWait, 0, 0
+	err = c.raw.Write(call.try)
+	call.data = nil
+	return call.byteCount, cmp.Or(err, c.newError("write", call.errno))
 }

@@ -25,19 +25,25 @@ func newIntegerLeaf(value uint64) (leaf ssz.Hash) {
 	return leaf
 }
 
+// HashEach hashes accountBatchLength accounts together, each with accountLeafCount leaves in the left half of its tree.
+const accountBatchLength, accountLeafCount = 64, 4
+
+// leafBuffers avoids an allocation of 8 KiB for each call, since the hasher's argument escapes.
+var leafBuffers = sync.Pool{New: func() any { return new([accountBatchLength * accountLeafCount]ssz.Hash) }}
+
 // HashEach is ssz.HashEach with four hashes for each account instead of six. It ignores its receiver.
 func (*Account) HashEach(roots []ssz.Hash, accounts []Account) {
-	const batchLength, leafCount = 64, 4
-	var buffer [batchLength * leafCount]ssz.Hash
+	buffer := leafBuffers.Get().(*[accountBatchLength * accountLeafCount]ssz.Hash)
+	defer leafBuffers.Put(buffer)
 	memberNodes := getMemberNodes()
-	for start := 0; start < len(accounts); start += batchLength {
-		batch := accounts[start:min(start+batchLength, len(accounts))]
+	for start := 0; start < len(accounts); start += accountBatchLength {
+		batch := accounts[start:min(start+accountBatchLength, len(accounts))]
 		for index := range batch {
-			account, leaves := &batch[index], buffer[index*leafCount:][:leafCount]
+			account, leaves := &batch[index], buffer[index*accountLeafCount:][:accountLeafCount]
 			leaves[0], leaves[1], leaves[2], leaves[3] = account.PublicKey, newIntegerLeaf(account.Balance), newIntegerLeaf(account.Nonce), ssz.Hash{}
 			copy(leaves[3][:], account.PreviousHash[:])
 		}
-		ssz.HashLayer(ssz.HashLayer(buffer[:len(batch)*leafCount]))
+		ssz.HashLayer(ssz.HashLayer(buffer[:len(batch)*accountLeafCount]))
 		for index := len(batch) - 1; index >= 0; index-- { // Descending, since each left half moves to a higher index.
 			buffer[2*index] = buffer[index]
 			if member := batch[index].Member; member < MaxMembers {
