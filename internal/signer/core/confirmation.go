@@ -111,7 +111,8 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	c.activity.Blocks.recordSlot(p.slot)
 	c.logger.Info("signed block", "slot", p.slot, "view", header.Position.GetView(),
 		"number", header.Position.GetNumber(), "root", p.root, "transfers", signed.Manifest.TransferCount,
-		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
+		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed, "pacing_delay_ms", c.getPacingDelayMs(),
+		"request_ms", p.requestMs-c.getSlotStartMs(int64(p.slot)), "build_ms", p.arrivalMs-p.requestMs, "confirmation_ms", c.now.MonotonicMs-p.arrivalMs)
 	if isViewChange(header.Position) {
 		c.selectSegment(block)
 	}

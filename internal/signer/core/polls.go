@@ -126,9 +126,7 @@ func (c *Core) maySelect() bool {
 func (p *ownPoll) isAllowedByQuorum(header *types.BlockHeader, root types.Root) bool {
 	var activeStake, pendingStake uint64
 	for _, weighted := range p.answers {
-		vote := weighted.Answer.Vote
-		isUnbound := vote.Position.GetSlot() < p.Slot && !header.JustifiedPosition.IsBefore(weighted.Answer.LockPosition)
-		if isUnbound || vote.Root == root || vote.Root == header.ParentRoot {
+		if protection.IsAllowedByAnswer(weighted.Answer, header.Rank(), root, header.ParentRoot) {
 			activeStake, pendingStake = activeStake+weighted.ActiveStake, pendingStake+weighted.PendingStake
 		}
 	}

@@ -106,6 +106,32 @@ func TestAnswerWithALaterLockAllowsNoViewChange(t *testing.T) {
 	h.requireSigned(h.extendHeadAt(1, 1), true)
 }
 
+// Bug 1680: the builder gave up waiting for its parent's certificate, on which the others had locked.
+func TestSegmentWithoutItsParentsCertificateIsNotSelected(t *testing.T) {
+	h, viewChange := newPollingHarness(t)
+	h.answerPoll(h.newUnboundAnswer(), testQuorumStake-1)
+	h.importBlock(h.head.ExtendAt(getPosition(0, 1), h.head.Header.JustifiedPosition, 0), 0, 1, 2)
+	locked := h.newUnboundAnswer()
+	locked.GroupID++
+	h.answerPoll(locked, 1)
+	h.requireSigned(viewChange, true)
+}
+
+// Bug 1681: a vote for the last of these segments would raise the lock above the parent of the view change.
+func TestPromiseHoldsBackLateSegmentsOfThePreviousSlot(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs)
+	h.advanceTime(testSilenceMs)
+	h.sendToAll(&direct.Poll{Attempt: h.newAttempt(1, 1)})
+	late := h.head
+	for range 2 {
+		late = late.ExtendAt(late.Header.Position.GetSuccessor(), late.Header.Position, 0)
+		h.importBlock(late, 0, 1, 2)
+	}
+	h.sendToAll(&direct.Poll{Attempt: h.newAttempt(1, 1), Selection: getBlockID(h.extendHeadAt(1, 1))})
+	h.importBlock(h.extendHeadAt(1, 1), 0, 1, 2)
+	h.requireVoted(h.extendHeadAt(1, 1), true)
+}
+
 func TestBackupWaitsForANamedSegment(t *testing.T) {
 	for _, hasArrived := range []bool{false, true} {
 		h, viewChange := newPollingHarness(t)

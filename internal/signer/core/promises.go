@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -26,18 +25,6 @@ type attempt struct {
 	answeredCount int
 }
 
-// compareAttempts treats all parents of earlier slots as equal, since their children compete for the slot's first vote.
-func compareAttempts(a, b types.Attempt) int {
-	getParentOrder := func(attempt types.Attempt) uint64 {
-		if attempt.Parent.Position.GetSlot() < attempt.Slot {
-			return 0
-		}
-		return attempt.Parent.Position.GetOrder()
-	}
-	return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(getParentOrder(a), getParentOrder(b)),
-		cmp.Compare(a.Round, b.Round), cmp.Compare(a.View, b.View), cmp.Compare(a.GroupID, b.GroupID))
-}
-
 // isContested reports whether position is one of those between which attempt decides.
 func isContested(attempt types.Attempt, position types.Position) bool {
 	return position.GetSlot() == attempt.Slot && position.IsAfter(attempt.Parent.Position)
@@ -51,7 +38,7 @@ func (c *Core) handlePoll(conn *connection, poll *direct.Poll) {
 	index := slices.IndexFunc(c.attempts, func(kept *attempt) bool { return kept.Attempt == poll.Attempt })
 	if index < 0 {
 		index, _ = slices.BinarySearchFunc(c.attempts, poll.Attempt, func(kept *attempt, target types.Attempt) int {
-			return compareAttempts(kept.Attempt, target)
+			return protection.CompareAttempts(kept.Attempt, target)
 		})
 		c.attempts = slices.Insert(c.attempts, index, &attempt{Attempt: poll.Attempt, frameTimeMs: c.now.MonotonicMs})
 	}
@@ -125,6 +112,9 @@ func (c *Core) answerPoll() {
 func (c *Core) isVoteUncontested(offer *direct.Offer) bool {
 	header, certified := &offer.Header, c.pacing.highest.Position
 	block := protection.BlockID{Position: header.Position, Root: offer.Data.BlockRoot}
+	if !block.Position.IsInitial() && block.Position.GetSlot() < c.promise.Slot && c.isAttemptOpen(c.promise) {
+		return false // The vote would raise the lock above the one in the signer's answer.
+	}
 	if c.schedule.segmentLimit == 1 && block.Position.IsInitial() || c.isCertified(block) {
 		return true
 	}
@@ -134,7 +124,7 @@ func (c *Core) isVoteUncontested(offer *direct.Offer) bool {
 	}
 	hasPromised := isBinding(c.promise)
 	for _, kept := range c.attempts {
-		isSelected := kept.selection == types.BlockID(block) && isBinding(kept.Attempt) && compareAttempts(kept.Attempt, c.promise) >= 0
+		isSelected := kept.selection == types.BlockID(block) && isBinding(kept.Attempt) && protection.CompareAttempts(kept.Attempt, c.promise) >= 0
 		if isSelected && (hasPromised || c.isWaiting(kept.Attempt)) {
 			return true
 		}

@@ -26,7 +26,8 @@ type proposal struct {
 	block         *types.Proposal
 	root          types.Root
 	intervalIndex int64
-	arrivalMs     int64
+	// requestMs and arrivalMs are the monotonic times of the latest request and of block.
+	requestMs, arrivalMs int64
 	// holders have the block's body: the builder, then the nodes that confirmed it.
 	holders           []*connection
 	pendingConfirmers []*connection
@@ -144,7 +145,7 @@ func (c *Core) advanceBuild(p *proposal) {
 		p.headAtFirstRequest = *head
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
-	p.deadlineMs = c.now.MonotonicMs + c.getBuildTimeoutMs()
+	p.requestMs, p.deadlineMs = c.now.MonotonicMs, c.now.MonotonicMs+c.getBuildTimeoutMs()
 	c.setTimer(p.deadlineMs)
 	c.sendMessage(&direct.BuildRequest{Slot: p.slot}, builder)
 }

@@ -140,7 +140,7 @@ func (c *Core) requestSegment(p *proposal) {
 	if isViewChange(p.plan.position) && !c.maySelect() {
 		request.WaitMs = uint64(c.getPollDelayMs(p.plan.position))
 	}
-	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
+	p.asked, p.unanswered, p.requestMs = append(p.asked, builder), append(p.unanswered, builder), c.now.MonotonicMs
 	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(),
 		"number", p.plan.position.GetNumber(), "builder", c.describeNode(builder),
 		"wait_ms", request.WaitMs, "timeout_ms", request.TimeoutMs, "pacing_delay_ms", c.getPacingDelayMs())
