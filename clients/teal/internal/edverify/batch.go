@@ -11,8 +11,6 @@ import (
 
 const (
 	coefficientSize = 16
-	// minLargeBatchSize is the number of entries that amortizes the fixed cost of the SIMD backend.
-	minLargeBatchSize = 8
 	// maxUnsplitSize is the number of entries at which single verification replaces bisection.
 	maxUnsplitSize = 8
 )
@@ -63,7 +61,7 @@ type batch struct {
 func (b *batch) loadEntries(source Source, start, end int) {
 	count := end - start
 	b.backend = &b.smallBackend
-	if count >= minLargeBatchSize {
+	if count >= getMinLargeBatchSize() {
 		if b.largeBackend == nil {
 			b.largeBackend = newFastestBackend()
 		}
