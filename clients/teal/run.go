@@ -30,6 +30,7 @@ func newRunCommand(client string) *cobra.Command {
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		raiseTimerSlack()
+		requestHugePages()
 		if err := parameters.Options.Complete(command.Flags()); err != nil {
 			return err
 		}
