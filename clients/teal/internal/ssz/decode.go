@@ -22,6 +22,10 @@ func (s *schema) decodeValue(data []byte, value reflect.Value) error {
 	if s.size > 0 && len(data) != s.size {
 		return fmt.Errorf("size=%d, expected %d", len(data), s.size)
 	}
+	if s.isPlain {
+		copy(s.getMemory(value), data)
+		return nil
+	}
 	switch s.kind {
 	case kindBool:
 		if data[0] > 1 {
@@ -53,10 +57,7 @@ func (s *schema) decodeValue(data []byte, value reflect.Value) error {
 	case kindList:
 		return s.decodeList(data, value)
 	case kindVector:
-		if !s.hasByteElements() {
-			return s.decodeChildren(data, value)
-		}
-		copy(value.Bytes(), data)
+		return s.decodeChildren(data, value)
 	case kindContainer:
 		s.decodeExtensions(data, value)
 		if err := s.decodeChildren(data, value); err != nil || !s.hasShapeCheck {
@@ -109,7 +110,7 @@ func (s *schema) decodeChildren(data []byte, value reflect.Value) error {
 	parts := make([]variablePart, 0, 8) // The constant capacity keeps it on the stack.
 	position := 0
 	for index := range s.countChildren(value) {
-		child, _ := s.getChild(value, index)
+		child := s.getChildSchema(index)
 		end := position + child.getHeadSize()
 		if end > len(data) {
 			return fmt.Errorf("size=%d, expected at least %d", len(data), end)

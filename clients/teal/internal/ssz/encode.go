@@ -44,6 +44,9 @@ func (s *schema) measureValue(value reflect.Value) int {
 }
 
 func (s *schema) appendValue(output []byte, value reflect.Value) []byte {
+	if s.isPlain {
+		return append(output, s.getMemory(value)...)
+	}
 	switch s.kind {
 	case kindBool:
 		if value.Bool() {
@@ -61,7 +64,7 @@ func (s *schema) appendValue(output []byte, value reflect.Value) []byte {
 		return append(output, value.Bytes()...)
 	case kindBitvector, kindRecords:
 		return append(output, value.Bytes()...)
-	case kindVector, kindList:
+	case kindList:
 		if s.hasByteElements() {
 			return append(output, value.Bytes()...)
 		}

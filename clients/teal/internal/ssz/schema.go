@@ -8,11 +8,14 @@
 package ssz
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 )
@@ -72,6 +75,8 @@ type schema struct {
 	element          *schema
 	fields           []field
 	extensions       []extension
+	// isPlain is true if the memory of a Go value is its encoding, and every byte pattern is valid.
+	isPlain bool
 	// firstOffsetPosition is the position of a variable-size container's first offset.
 	firstOffsetPosition int
 }
@@ -87,6 +92,13 @@ func (s *schema) getHeadSize() int {
 func (s *schema) isBasic() bool { return s.kind == kindUint || s.kind == kindBool }
 
 func (s *schema) hasByteElements() bool { return s.element.kind == kindUint && s.element.size == 1 }
+
+var isLittleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
+
+// getMemory returns the bytes of an addressable value whose schema is plain.
+func (s *schema) getMemory(value reflect.Value) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value.UnsafeAddr())), s.size)
+}
 
 var schemas sync.Map // From reflect.Type to *schema; derived from immutable type information.
 
@@ -113,13 +125,13 @@ func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
 	case reflect.Bool:
 		return &schema{kind: kindBool, size: 1}
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
-		return &schema{kind: kindUint, size: int(goType.Size())}
+		return &schema{kind: kindUint, size: int(goType.Size()), isPlain: isLittleEndian || goType.Size() == 1}
 	case reflect.Array:
 		if tag.Get("bits") != "" {
 			return &schema{kind: kindBitvector, size: goType.Len(), length: parseTag(goType, tag, "bits")}
 		}
 		element := buildSchema(goType.Elem(), "")
-		return &schema{kind: kindVector, size: element.size * goType.Len(), length: goType.Len(), element: element}
+		return &schema{kind: kindVector, size: element.size * goType.Len(), length: goType.Len(), element: element, isPlain: element.isPlain}
 	case reflect.Slice:
 		limit := parseTag(goType, tag, "max")
 		switch zero := reflect.Zero(goType).Interface().(type) {
@@ -155,6 +167,8 @@ func buildContainerSchema(goType reflect.Type) *schema {
 	}
 	if isFixed {
 		container.size = fixedSize
+		container.isPlain = fixedSize == int(goType.Size()) && !container.hasShapeCheck &&
+			!slices.ContainsFunc(container.fields, func(member field) bool { return !member.schema.isPlain })
 	}
 	return container
 }
@@ -170,6 +184,13 @@ func (s *schema) countChildren(value reflect.Value) int {
 		}
 	}
 	return len(s.fields)
+}
+
+func (s *schema) getChildSchema(index int) *schema {
+	if s.kind == kindContainer {
+		return s.fields[index].schema
+	}
+	return s.element
 }
 
 // getChild returns a field or an element of a composite value.
