@@ -23,6 +23,8 @@ const (
 	maxQueuedSignerFrames = 64
 	maxQueuedLinkFrames   = 2048
 	keepAliveProbeCount   = 3
+	// maxSharedFrameBytes is the largest frame for the sharedWriter. Copies of a larger one are encrypted in parallel.
+	maxSharedFrameBytes = 32 << 10
 )
 
 // ReceivedGoodbye is the error of a read that found the other side's Goodbye.
@@ -41,6 +43,9 @@ type Connection struct {
 	limited      *connlimit.LimitedConnection // The socket below TLS.
 	isLink       atomic.Bool
 	lastActivity atomic.Int64 // In Unix nanoseconds.
+
+	// waitingWriteCount is the number of writes that wait for the socket, which is never 0 where that is unknown.
+	waitingWriteCount int
 
 	mutex                sync.Mutex // Guards the fields below.
 	queued               [][]byte
@@ -106,8 +111,7 @@ func (c *Connection) ReadPayload(kind uint8, size int) ([]byte, error) {
 	return nil, &ReceivedGoodbye{*goodbye}
 }
 
-// SendFrame queues an encoded frame, which must not change afterwards. An idle connection has no writing
-// goroutine, and frames that are queued together share one write.
+// SendFrame queues an encoded frame, which must not change afterwards. Frames that are queued together share one write.
 func (c *Connection) SendFrame(frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -128,30 +132,45 @@ func (c *Connection) queueFrame(frame []byte) {
 	}
 	c.queued = append(c.queued, frame)
 	if !c.isWriting {
-		c.isWriting = true
-		go c.writeQueued()
+		c.scheduleWrite()
 	}
 }
 
-func (c *Connection) writeQueued() {
-	for {
-		c.mutex.Lock()
-		frames, isClosing := c.queued, c.isClosing
-		c.queued, c.isWriting = nil, len(frames) > 0
-		c.mutex.Unlock()
-		if len(frames) == 0 {
-			return
-		}
-		data := frames[0] // A pushed segment is shared by all links, and is not copied for each.
-		if len(frames) > 1 {
-			data = slices.Concat(frames...)
-		}
-		if _, err := c.Write(data); err != nil {
-			c.Abort()
-		} else if isClosing {
-			_ = c.CloseWrite()
-		}
+// scheduleWrite requires the mutex, and that no write of queued frames is scheduled or running.
+func (c *Connection) scheduleWrite() {
+	c.isWriting = len(c.queued) > 0
+	if slices.ContainsFunc(c.queued, func(frame []byte) bool { return len(frame) > maxSharedFrameBytes }) {
+		go c.writeSeparately()
+	} else if c.isWriting {
+		c.port.writer.addConnection(c)
 	}
+}
+
+func (c *Connection) writeSeparately() {
+	c.writeQueued()
+	c.finishWrite()
+}
+
+func (c *Connection) writeQueued() {
+	c.mutex.Lock()
+	frames, isClosing := c.queued, c.isClosing
+	c.queued = nil
+	c.mutex.Unlock()
+	data := frames[0] // A pushed segment is shared by all links, and is not copied for each.
+	if len(frames) > 1 {
+		data = slices.Concat(frames...)
+	}
+	if _, err := c.Write(data); err != nil {
+		go c.Abort() // It waits for the reader.
+	} else if isClosing {
+		_ = c.CloseWrite()
+	}
+}
+
+func (c *Connection) finishWrite() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.scheduleWrite()
 }
 
 // SendGoodbye queues the last frame. The other side has a second to close first, because closing with

@@ -69,6 +69,7 @@ type Port struct {
 	tlsConfig     *tls.Config
 	listener      net.Listener
 	handshakes    *connlimit.Set[*Connection]
+	writer        *sharedWriter
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -87,7 +88,7 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 	}
 	return &Port{
 		key: types.EdKey(key[ed25519.SeedSize:]), network: network, handler: handler, logger: logger,
-		listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
+		listener: listener, writer: startSharedWriter(), versionWarner: wire.NewVersionWarner(&network.Config, logger),
 		handshakes: connlimit.New[*Connection](connlimit.ScaleLimit(maxHandshakes)), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
@@ -121,8 +122,14 @@ func (p *Port) Serve() {
 }
 
 func (p *Port) newConnection(socket net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn) *Connection {
-	limited := connlimit.LimitHandshake(rawsocket.Wrap(socket))
-	return &Connection{Conn: newTLSConnection(limited, p.tlsConfig), socket: socket.(*net.TCPConn), limited: limited, port: p}
+	connection := &Connection{socket: socket.(*net.TCPConn), port: p}
+	wrapped, reportsWaits := rawsocket.WrapWithHook(socket, func(isWaiting bool) { p.writer.noteWait(connection, isWaiting) })
+	if !reportsWaits {
+		connection.waitingWriteCount = 1
+	}
+	connection.limited = connlimit.LimitHandshake(wrapped)
+	connection.Conn = newTLSConnection(connection.limited, p.tlsConfig)
+	return connection
 }
 
 func (p *Port) acceptConnection(connection *Connection) {
@@ -303,5 +310,6 @@ func (p *Port) Close() error {
 	for connection := range p.connections {
 		connection.Abort()
 	}
+	p.writer.stop()
 	return p.listener.Close()
 }

@@ -19,20 +19,21 @@ type tcpSocket interface {
 
 type connection struct {
 	tcpSocket
-	raw syscall.RawConn
+	raw      syscall.RawConn
+	noteWait func(isWaiting bool)
 }
 
-// Wrap returns a connection that behaves like original. It returns any but a TCP socket unchanged.
-func Wrap(original net.Conn) net.Conn {
+// WrapWithHook is Wrap for a connection that calls noteWait before and after a write waits for the socket, if reportsWaits is true.
+func WrapWithHook(original net.Conn, noteWait func(isWaiting bool)) (wrapped net.Conn, reportsWaits bool) {
 	socket, isTCP := original.(tcpSocket)
 	if !isTCP {
-		return original
+		return original, false
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return original
+		return original, false
 	}
-	return &connection{socket, raw}
+	return &connection{socket, raw, noteWait}, true
 }
 
 // transferBytes calls read(2) or write(2).
@@ -62,14 +63,22 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 
 func (c *connection) Write(data []byte) (total int, err error) {
 	var errno syscall.Errno
+	hasWaited := false
 	err = c.raw.Write(func(descriptor uintptr) bool {
 		for errno = 0; errno == 0 && total < len(data); {
 			var count int
 			count, errno = transferBytes(syscall.SYS_WRITE, descriptor, data[total:])
 			total += count
 		}
+		if errno == syscall.EAGAIN && !hasWaited {
+			hasWaited = true
+			c.noteWait(true)
+		}
 		return errno != syscall.EAGAIN
 	})
+	if hasWaited {
+		c.noteWait(false)
+	}
 	return total, c.convertError("write", err, errno)
 }
 

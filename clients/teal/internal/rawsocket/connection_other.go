@@ -4,5 +4,7 @@ package rawsocket
 
 import "net"
 
-// Wrap returns original: only Linux has a stable interface for raw system calls.
-func Wrap(original net.Conn) net.Conn { return original }
+// WrapWithHook returns original: only Linux has a stable interface for raw system calls.
+func WrapWithHook(original net.Conn, _ func(isWaiting bool)) (wrapped net.Conn, reportsWaits bool) {
+	return original, false
+}

@@ -5,6 +5,12 @@ package rawsocket
 
 import "net"
 
+// Wrap returns a connection that behaves like original. It returns any but a TCP socket unchanged.
+func Wrap(original net.Conn) net.Conn {
+	wrapped, _ := WrapWithHook(original, func(bool) {})
+	return wrapped
+}
+
 // Listener applies Wrap to each accepted connection.
 type Listener struct{ net.Listener }
 
