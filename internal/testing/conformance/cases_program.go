@@ -40,6 +40,7 @@ func checkGenesisCommand(h *harness) {
 	h.node = h.newNode()
 	run := func(arguments ...string) (output string, exitStatus int) {
 		command := exec.CommandContext(h.newTimeoutContext(), h.options.Program, arguments...)
+		command.SysProcAttr = newProcessAttributes()
 		data, _ := command.Output() // A failure shows in the exit status.
 		return strings.TrimSpace(string(data)), command.ProcessState.ExitCode()
 	}

@@ -95,7 +95,7 @@ func (n *node) launchProcess(flags ...string) {
 	log := requireValue(os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))(n.h)
 	defer log.Close()
 	command := exec.CommandContext(n.h.ctx, n.h.options.Program, append([]string{"--config-file", n.getPath(nodeconfig.NodeFileName)}, flags...)...)
-	command.Stderr = log
+	command.Stderr, command.SysProcAttr = log, newProcessAttributes()
 	n.h.requireNoError(command.Start(), "start the node")
 	exited := make(chan struct{})
 	n.command, n.exited, n.hasVoucher, n.syncedTime = command, exited, false, time.Time{}
