@@ -61,3 +61,21 @@ Seven pairing checks a slot are required: two sums, two certificates, the block'
 ## Joins
 
 In one run of `join.yaml` on 8 cores, with all three clients changed, the slowest of 50 joiners was ready after 10.5 s, and a lone one after 1.2 to 1.5 s. In the burst's first 16 s a heron joiner took 1.06 s of CPU time: 0.37 for the transitions of the blocks after the anchor (0.25 of it signatures), 0.11 for the genesis and the store, 0.09 for links, and 0.05 for chunks. Across these, clearing fresh pages was 0.10. A serving node took 0.31 s with its ordinary work, of which answering requests was 0.01 and handshakes and link selection about 0.04.
+
+## The fixed cost of a segment
+
+A profile of 60 nodes gave heron 25.4 ms a segment with its 125 transfers: BLS 6.6, Ed25519 2.9, socket calls 2.3, the scheduler 2.5, allocation and collection 2.1. Members' sums took 1.3, and their cgo calls woke the monitor thread for another 0.2.
+
+| Change | Samples in ms a segment, two runs, before and after |
+|---|---|
+| A member's equal sums are decoded and checked once, and a claim's points are parsed only when it is added | The vote pool's frames: 1.20 to 0.94, and 1.28 to 1.04. The monitor thread: 0.90 to 0.78, and 0.81 to 0.78 |
+| No closure for a socket call, no map for a frame's limit, and a reused buffer for accounts' roots | With the above, allocation: 1.53 to 1.29, and 1.42 to 1.23. Collection: 0.46 to 0.37, and 0.48 to 0.40 |
+
+The two builds ran side by side on 30 heron nodes of 10 members, and changed places for the second run. The machine had a load average of 150 to 260 on 32 cores. **The whole process gained nothing measurable:** by the kernel's clocks 24.7 against 23.5 ms, and 24.7 against 25.5, since the nodes that serve a bank differ by more. The samples above add up to about 0.5 ms. A node of 120 gets four times as many sums, which was not measured. The target of 20 ms with the signer is missed.
+
+| Option | Why not |
+|---|---|
+| Skip the read that ends in `EAGAIN` (about 0.25 ms) | Go resets a descriptor's readiness before each read, so an edge could be lost |
+| IFMA for Ed25519 | Go offers it only in assembly |
+| More cores for 1,250 to 4,000 signatures | A host's nodes all import a segment at the same moment, and smaller shards merge fewer keys |
+| Start the index's fsync during the transition | The entry would be durable before its block is known to be valid |
