@@ -8,7 +8,11 @@ import (
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/sdk"
 )
+
+// maxPushedTransferCount is the limit of SEGMENT-PUSH-1.
+const maxPushedTransferCount = 12_288
 
 // buildNextSegment adds the head's successor, with one transfer, to the chain. No server announces it.
 func (h *harness) buildNextSegment() consensus.Snapshot {
@@ -64,7 +68,6 @@ func checkPushedSegment(h *harness) {
 }
 
 func checkLargePushedSegment(h *harness) {
-	const maxPushedTransferCount = 12_288
 	position := h.startStreamingNodeWithLimit(3 * maxPushedTransferCount).Block.Header.Position.GetSuccessor()
 	h.chain = h.chain.ExtendAt(position, types.BlockBody{Transfers: h.buildTransfers(1, maxPushedTransferCount)})
 	link := h.dialLink(1)
@@ -154,6 +157,30 @@ func checkInvalidUnverifiedSum(h *harness) {
 	h.sendFrame(sender, (*direct.MemberSum)(forged))
 	h.sendFrame(other, h.buildUnverifiedSum(getFinalizeData(segment), 2, 5))
 	h.waitForDirectGoodbye("an invalid sum in frame 19", sender, types.ReasonProtocolViolation)
+}
+
+// checkEarlyFlush has three of the member's four groups vote half a tick before the last. A node that waits for a tick
+// flushes only the full sum. So may one that gets no CPU time, and each segment is another attempt.
+func checkEarlyFlush(h *harness) {
+	const attemptCount, halfTick = 5, longSlotDuration / 240
+	h.startReadyNodeOn(networkOptions{
+		clockSlot: 4, slotDuration: longSlotDuration, segmentIntervalMs: uint64(streamingInterval.Milliseconds()), extraGroupCount: 6,
+	})
+	h.extendAt(4)
+	h.waitUntilSynced()
+	relay, collector := h.dialLink(0), h.dialLink(1)
+	for range attemptCount {
+		data := h.pushSegment(relay, 1).GetVoteData()
+		lastVote := h.buildVote(9, data)
+		h.sendInOrder(relay, h.buildVote(0, data), h.buildVote(3, data), h.buildVote(6, data))
+		h.requireNoError(sdk.Sleep(h.ctx, halfTick), "wait")
+		h.sendFrame(relay, lastVote)
+		waitForEqualFrame(h, "the node flushes the full sum", collector, h.buildUnverifiedSum(data, 0, 3, 6, 9))
+		if countFrames(collector, h.buildUnverifiedSum(data, 0, 3, 6)) > 0 {
+			return
+		}
+	}
+	h.addFailure("in %d rounds the node did not flush three quarters of its member's weight within %s, expected at once", attemptCount, halfTick)
 }
 
 func checkRefusedSender(h *harness) {

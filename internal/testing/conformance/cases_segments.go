@@ -30,6 +30,7 @@ func getSegmentCases() []testCase {
 		{"segments/open_slot", "API-ID-2 PROOF-CLOSED-1 API-FEED-1", checkOpenSlot},
 		{"segments/join", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkJoinWithSegments},
 		{"segments/request", "SEGMENT-BUILD-1 SEGMENT-STATUS-1", checkSegmentRequest},
+		{"segments/view_change", "SEGMENT-BUILD-1", checkViewChangeSize},
 		{"segments/silent_preview", "SEGMENT-STATUS-1", checkSilentPreview},
 		{"segments/push", "SEGMENT-PUSH-1", checkPushedSegment},
 		{"segments/large_push", "SEGMENT-PUSH-1", checkLargePushedSegment},
@@ -39,6 +40,7 @@ func getSegmentCases() []testCase {
 		{"segments/ping", "SEGMENT-PING-1", checkPings},
 		{"segments/unverified_sums", "SEGMENT-SUM-2", checkUnverifiedSums},
 		{"segments/invalid_unverified_sum", "SEGMENT-SUM-2 GRID-BAN-1", checkInvalidUnverifiedSum},
+		{"segments/early_flush", "GRID-FLUSH-2 SEGMENT-SUM-1", checkEarlyFlush},
 		{"segments/refused_sender", "SEGMENT-SUM-1", checkRefusedSender},
 		{"segments/invalid_own_vote", "SEGMENT-SUM-1 GRID-VERIFY-1", checkInvalidOwnVote},
 	}
@@ -188,6 +190,18 @@ func checkSegmentRequest(h *harness) {
 	h.requireNoError(err, "the executable spec applies the built segment")
 }
 
+// checkViewChangeSize has a block limit at which SEGMENT-SHARE-1 leaves room for all waiting transfers.
+func checkViewChangeSize(h *harness) {
+	const senderTransferCount = maxPushedTransferCount/2 + 100
+	initial := h.startStreamingNodeWithLimit(32 * maxPushedTransferCount)
+	for sender := range uint64(2) {
+		h.expectSubmission("before the request", h.buildTransfers(sender, senderTransferCount), slices.Repeat([]string{"pending"}, senderTransferCount)...)
+	}
+	signer := h.attachSigner(h.GetViewProposer(&initial.State.Core, 4, 1))
+	proposal := h.requestSegment(signer, h.dialLink(1), initial, types.NewSegmentPosition(4, 1, 1))
+	expectEqual(h, "transfer count of a view change", proposal.Manifest.TransferCount, maxPushedTransferCount)
+}
+
 // checkSilentPreview has a preview that no block follows. It must leave the backups most of their slot.
 func checkSilentPreview(h *harness) {
 	const duration = 12 * time.Second
@@ -217,13 +231,18 @@ func checkSilentPreview(h *harness) {
 
 // requestNextSegment certifies parent, and returns the unsigned segment that the node builds on it.
 func (h *harness) requestNextSegment(signer, link *directClient, parent consensus.Snapshot) *types.SignedBlock {
+	proposal := h.requestSegment(signer, link, parent, parent.Block.Header.Position.GetSuccessor())
+	return proposal.Manifest.JoinParts(proposal.Parts)
+}
+
+// requestSegment certifies parent, and returns the node's proposal for position on it.
+func (h *harness) requestSegment(signer, link *directClient, parent consensus.Snapshot, position types.Position) types.Proposal {
 	h.sendCertificate(link, h.CertifyAll(parent))
 	h.waitForCertified("for the parent", signer, parent)
-	request := &direct.SegmentRequest{Position: parent.Block.Header.Position.GetSuccessor(),
-		ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
+	request := &direct.SegmentRequest{Position: position, ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
 	proposals := exchangeFrames[*direct.BuildResponse](h, signer, request).Proposals
 	h.requireTrue(len(proposals) == 1, "SEGMENT-BUILD-1: proposal count=%d, expected 1", len(proposals))
-	return proposals[0].Manifest.JoinParts(proposals[0].Parts)
+	return proposals[0]
 }
 
 // checkFileShare has a file wait beside two transfers of another account.

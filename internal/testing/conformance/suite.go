@@ -49,8 +49,8 @@ type testCase struct {
 
 // getCases lists the longest cases first, so that the workers finish together.
 func getCases() []testCase {
-	return slices.Concat(getHostileCases(), getLibraryCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getLedgerCases(),
-		getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(),
+	return slices.Concat(getHostileCases(), getLibraryCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getPollCases(),
+		getLedgerCases(), getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(),
 		getBroadcastCases(), getSessionCases(), getRequestCases(), getGossipCases(),
 		getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())
 }

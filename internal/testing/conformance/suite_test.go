@@ -86,7 +86,7 @@ func TestCasesHaveUniqueNamesAndCiteExistingRules(t *testing.T) {
 
 func TestDocumentsNameExistingCases(t *testing.T) {
 	documents := readFiles(t, "../../../docs/implementer/conformance.md") + readFiles(t, "../../../docs/implementer/incidents.md")
-	const groups = "api|broadcast|direct|gossip|grid|hostile|join|ledger|member|version|program|request|segments|session|sync|transfers|vectors"
+	const groups = "api|broadcast|direct|gossip|grid|hostile|join|ledger|member|version|polls|program|request|segments|session|sync|transfers|vectors"
 	matches := regexp.MustCompile("`((?:"+groups+")/[a-z_0-9]+)`").FindAllStringSubmatch(documents, -1)
 	if len(matches) == 0 {
 		t.Fatal("the documents name no case")
