@@ -51,6 +51,23 @@ func (o *Outbox) Submit(ctx context.Context, batch []Payment) error {
 	return (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true}).admitPayments(ctx)
 }
 
+// StartSubmit is Submit, but waits for an fsync only if a payment has a digest. It is for a caller that queues many batches
+// in order. Until Sync returns, a power loss can drop them from the queue, so the caller must be able to repeat them.
+func (o *Outbox) StartSubmit(ctx context.Context, batch []Payment) error {
+	return (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true, isAwaited: true}).admitPayments(ctx)
+}
+
+// Sync returns nil when every payment that was queued before the call is durable.
+func (o *Outbox) Sync(ctx context.Context) error {
+	deferred, release := o.deferCancellation(ctx)
+	defer release()
+	var synced <-chan struct{}
+	if err := o.updateState(deferred, func() { synced = o.requestSync() }); err != nil {
+		return err
+	}
+	return o.waitForSync(ctx, synced)
+}
+
 func (a *admission) collectResults(ctx context.Context) ([]Result, error) {
 	a.results = make([]Result, len(a.batch))
 	if err := a.admitPayments(ctx); err != nil {

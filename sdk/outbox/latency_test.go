@@ -91,6 +91,25 @@ func TestPayWaitsForNoTimerAndNoFsync(t *testing.T) {
 	})
 }
 
+func TestStartSubmitWaitsForNoFsyncUntilSync(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const syncDuration = 20 * time.Millisecond
+		var disk outbox.FaultyDisk
+		box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 0, 4)
+		f.sendUntilFinalized(box, batch[:1])
+		disk.SetFaults(outbox.DiskFaults{OnSync: func() error { return sdk.Sleep(context.Background(), syncDuration) }})
+		startTime := time.Now()
+		for index := 1; index < len(batch); index++ {
+			f.requireNoError(box.StartSubmit(f.t.Context(), batch[index:][:1]))
+		}
+		if wait := time.Since(startTime); wait >= syncDuration {
+			f.t.Errorf("wait=%s, expected less than one fsync's %s", wait, syncDuration)
+		}
+		f.requireNoError(box.Sync(f.t.Context()))
+		f.requireStoredQueue(f.writeFile(f.newPath(), disk.GetDurableContent()), batch[1:])
+	})
+}
+
 func TestPaymentIsDurableWhenPayTimesOut(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk

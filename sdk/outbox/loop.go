@@ -199,16 +199,6 @@ func (l *loop) waitForSync(ctx context.Context, synced <-chan struct{}) error {
 	}
 }
 
-// syncQueue returns when everything in the file is durable, or the file has failed or is stalled, which the next call reports.
-func (l *loop) syncQueue(ctx context.Context) {
-	deferred, release := l.deferCancellation(ctx)
-	defer release()
-	var synced <-chan struct{}
-	if l.updateState(deferred, func() { synced = l.requestSync() }) == nil {
-		_ = l.waitForSync(ctx, synced)
-	}
-}
-
 // syncFile serves all the callers that arrive during one fsync with the next. The loop does not wait for it.
 func (l *loop) syncFile() {
 	for l.syncSignal.wait(l.ctx) {

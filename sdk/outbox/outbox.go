@@ -213,12 +213,12 @@ func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error 
 // Pay submits one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
 func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 	batch := []Payment{payment}
-	if err := (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true, isAwaited: true}).admitPayments(ctx); err != nil {
+	if err := o.StartSubmit(ctx, batch); err != nil {
 		return Result{}, err
 	}
 	results, err := o.Deliver(ctx, batch, StageFinalized, nil)
 	if err != nil {
-		o.syncQueue(ctx) // The payment stays queued, also after a power loss.
+		_ = o.Sync(ctx) // The payment stays queued, also after a power loss. The next call reports a failed file.
 		return Result{}, err
 	}
 	return results[0], nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/traffic"
@@ -17,6 +18,9 @@ import (
 
 // maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
 const maxEnqueueBatch = 16_384
+
+// syncInterval separates a bank's fsyncs. Unlike real banks, all share one disk, and often with the nodes (journal/submit-cost.md).
+const syncInterval = 500 * time.Millisecond
 
 type numberedRow struct {
 	traffic.Row
@@ -42,6 +46,8 @@ type bank struct {
 	outbox       *outbox.Outbox
 	rows         *queue[numberedRow]
 	statusEvents *queue[statusEvent]
+	// hasUnsyncedRows is set by enqueueRows for syncOutbox.
+	hasUnsyncedRows atomic.Bool
 
 	mutex         sync.Mutex       // Guards the fields below.
 	entries       map[uint64]entry // By row.
@@ -93,11 +99,25 @@ func (r *runState) openBank(member uint64, directory string) (b *bank, err error
 func (b *bank) enqueueRows(ctx context.Context) {
 	for rows := range b.rows.takeBatches(ctx) {
 		for batch := range slices.Chunk(rows, maxEnqueueBatch) {
-			err := b.outbox.Submit(ctx, b.addEntries(batch))
+			err := b.outbox.StartSubmit(ctx, b.addEntries(batch))
 			if err != nil && ctx.Err() == nil {
 				b.addProblem(fmt.Errorf("the outbox of member=%d refused rows from row=%d: %w", b.member, batch[0].number, err))
 				b.stop() // Those rows can get no result, so the run has failed.
 			}
+			b.hasUnsyncedRows.Store(true)
+		}
+	}
+}
+
+// syncOutbox is apart from enqueueRows, so that no row waits for the fsync of earlier ones.
+func (b *bank) syncOutbox(ctx context.Context) {
+	for sdk.Sleep(ctx, syncInterval) == nil {
+		if !b.hasUnsyncedRows.Swap(false) {
+			continue
+		}
+		if err := b.outbox.Sync(ctx); err != nil && ctx.Err() == nil {
+			b.addProblem(fmt.Errorf("sync the outbox of member=%d: %w", b.member, err))
+			b.stop()
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (p Prepared) Run(ctx context.Context, source traffic.Source) (*Report, erro
 	var goroutines sync.WaitGroup
 	loops := []func(context.Context){r.reportProgress, r.followLedger}
 	for _, b := range r.banks {
-		loops = append(loops, b.enqueueRows, b.recordStatuses, b.checkFinalStatuses)
+		loops = append(loops, b.enqueueRows, b.syncOutbox, b.recordStatuses, b.checkFinalStatuses)
 	}
 	for _, loop := range loops {
 		goroutines.Go(func() { loop(bankContext) })
