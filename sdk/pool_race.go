@@ -18,12 +18,10 @@ const (
 	minRaceLead = 150 * time.Millisecond
 	// maxSegmentLag behind the other node ends a race at once.
 	maxSegmentLag = 500 * time.Millisecond
-	// maxRaceCandidates take turns.
-	maxRaceCandidates = 3
+	// maxRaceCandidates take turns. A list that continues with other members' nodes usually has three own ones.
+	maxRaceCandidates = 2
 	// maxMoveIntervalSlots bounds the doubling of the least time between two moves.
 	maxMoveIntervalSlots = 64
-	// maxEarlyProofTime for one request shows a node to be near. Reading a block from another site takes longer than waiting.
-	maxEarlyProofTime = 40 * time.Millisecond
 	// maxFinalityArrivals outlast a race.
 	maxFinalityArrivals = 64
 )
@@ -34,19 +32,13 @@ type finalityArrival struct {
 	time     time.Time
 }
 
-// earlyProof says that node, which is not the current one, has proved position.
-type earlyProof struct {
-	node     *poolNode
-	position types.Position
-}
-
-// raceNodes follows the finality of a second node, for ReadFromFasterNode, and moves to it if it is clearly faster. It keeps
+// raceNodes follows the finality of a second node, for GetHedge, and moves to it if it is clearly faster. It keeps
 // a near node that is about as fast as the current one, and otherwise tries the next. It pauses in a backlog or a backoff.
 func (p *Pool) raceNodes(ctx context.Context) {
 	var nextMoveTime time.Time
 	moveInterval, candidateIndex := p.getSlotDuration(), 0
 	for pause := statusInterval; len(p.nodes) > 1 && Sleep(ctx, pause) == nil; {
-		pause = p.getSlotDuration()
+		pause = statusInterval
 		own, isSelected, _ := p.getSelection()
 		candidates, unfailedCount := p.listCandidates(map[*poolNode]bool{own: true})
 		if !isSelected || unfailedCount == 0 || p.hasBacklog.Load() || p.GetBackoffFactor() > 1 {
@@ -57,6 +49,7 @@ func (p *Pool) raceNodes(ctx context.Context) {
 		lead, isMeasured := p.measureLead(ctx, other, func(position types.Position) {
 			go p.leaveIfOvertaken(ctx, own, other, position)
 		})
+		pause = p.getSlotDuration()
 		if isMeasured {
 			pause = 0
 		}
@@ -138,13 +131,15 @@ func (p *Pool) measureLead(ctx context.Context, other *poolNode, onProof func(ty
 		return 0, false
 	}
 	defer stream.Close()
+	if _, err := p.fetchHedgeProof(ctx, other); err != nil { // A block may have been finalized between two subscriptions.
+		return 0, false
+	}
 	var proofs []finalityArrival
 	for len(proofs) < raceSampleCount {
 		if _, err := stream.Next(); err != nil {
 			return 0, false
 		}
-		requestTime := time.Now()
-		header, err := p.options.Verifier.GetFinalizedHeader(ctx, other.client)
+		header, err := p.fetchHedgeProof(ctx, other)
 		if err != nil {
 			return 0, false
 		}
@@ -154,48 +149,12 @@ func (p *Pool) measureLead(ctx context.Context, other *poolNode, onProof func(ty
 		proofs = append(proofs, finalityArrival{header.Position, time.Now()})
 		silenceTimer.Reset(2 * p.getSlotDuration())
 		onProof(header.Position)
-		if header.Position.IsSegment() && time.Since(requestTime) <= maxEarlyProofTime {
-			p.watcher.earlyProof.Store(&earlyProof{other, header.Position})
-			if p.watcher.findEarlyProof() != nil {
-				p.watcher.notifySubscribers(Event{Topic: TopicFinalizedBlock, Slot: header.Position.GetSlot(), Position: header.Position, Block: header.Root()})
-			}
-		}
 	}
 	leads := make([]time.Duration, len(proofs))
 	for index, proof := range proofs {
 		leads[index] = p.watcher.findArrivalTime(proof.position).Sub(proof.time)
 	}
 	return slices.Sorted(slices.Values(leads))[len(leads)/2], true
-}
-
-// findEarlyProof returns nil once the current node has reported that position too.
-func (w *watcher) findEarlyProof() *earlyProof {
-	if early := w.earlyProof.Load(); early != nil && early.position.IsAfter(types.DecodePosition(w.finalizedPosition.Load())) {
-		return early
-	}
-	return nil
-}
-
-// ReadFromFasterNode is for reading the latest finalized blocks through a watched pool. If a near node has just proved a block
-// that the current one has not reported, read gets a short time there. read must verify what it reads. Unless isRead, use Call.
-func (p *Pool) ReadFromFasterNode(ctx context.Context, read func(context.Context, *Client) error) (isRead bool) {
-	early := p.watcher.findEarlyProof()
-	if early == nil || !p.isCandidate(early.node) {
-		return false
-	}
-	readContext, cancel := context.WithTimeout(ctx, hedgeDelay+2*p.getImportTime())
-	defer cancel()
-	err := read(readContext, early.node.client)
-	if err != nil && ctx.Err() == nil {
-		p.deferNode(early.node) // Otherwise a faulty node could delay every result.
-	}
-	return err == nil
-}
-
-func (p *Pool) isCandidate(node *poolNode) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return time.Since(node.failedAt) >= failurePenalty
 }
 
 // findArrivalTime returns when an event first covered position, or else the present time.

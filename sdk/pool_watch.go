@@ -39,7 +39,9 @@ type watcher struct {
 	subscribers map[*func(Event)]bool
 	stop        func()            // Nil without subscribers.
 	arrivals    []finalityArrival // The latest TopicFinalizedBlock events, oldest first.
-	earlyProof  atomic.Pointer[earlyProof]
+	hedge       Hedge
+	// hedgeChanged, unless nil, is closed when hedge is replaced.
+	hedgeChanged chan struct{}
 	// The encoded positions of the latest events.
 	headPosition, finalizedPosition atomic.Uint64
 }
@@ -73,7 +75,6 @@ func (w *watcher) notifySubscribers(event Event) {
 
 // Watch passes the current node's TopicHead and TopicFinalizedBlock events, and TopicNodeChange, to
 // notify until stop is called. notify must not block. An event is an unproved hint, and may lack its Block.
-// A TopicFinalizedBlock may also come early from another node, for ReadFromFasterNode.
 // Meanwhile the pool leaves a node that is silent, not ready, behind or clearly slower than another, and returns
 // to its first node when that has recovered. The pool must have a Verifier.
 func (p *Pool) Watch(notify func(Event)) (stop func()) {

@@ -103,6 +103,8 @@ func (a *answerHandler) applyRefusal(q *senderQueue, index int, answer *sdk.Tran
 	case answer.Code == sdk.ErrNonceGap && 0 <= expectedIndex && expectedIndex < index:
 		a.scheduler.rewindQueue(q, expectedIndex)
 		q.resumeNonce = answer.ExpectedNonce
+	case answer.Code == sdk.ErrNonceGap && expectedIndex < 0 && time.Since(a.session.hedgeTime) < maxHedgedLag:
+		// Its predecessors were finalized through the second node. The next batch repeats it.
 	default:
 		a.session.leaveRefusingNode(q, fmt.Errorf("the answer for account=%d has status=%q and error=%w", q.account.Index, answer.Status, answer.Code))
 	}

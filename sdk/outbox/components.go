@@ -26,6 +26,8 @@ type components struct {
 	lag        *lagMonitor
 	submitter  *submitter
 	incoming   *incomingReader
+
+	hedgedReader *hedgedReader
 }
 
 // componentObserver implements readObserver.
@@ -78,8 +80,9 @@ func newComponents(env *environment, followNodes func()) (c components) {
 	c.submitter = &submitter{
 		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate,
 		scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
-		answers: c.answers, lag: c.lag,
+		answers: c.answers, lag: c.lag, hedgeTrigger: newSignal(),
 	}
+	c.hedgedReader = &hedgedReader{outgoingReader: c.outgoing, onProof: c.submitter.hedgeTrigger.notify, semaphore: make(chan struct{}, 1)}
 	c.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return c.payments.findQueued(uetr, sender) != nil })
 
 	c.head.task = newSharedTask(c.head.readHead)

@@ -3,6 +3,8 @@ package outbox
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/sdk"
@@ -48,6 +50,14 @@ type submitter struct {
 	smallCount, bulkCount int
 	// overlapTime is when a small batch may start beside those in flight.
 	overlapTime time.Time
+
+	// hedgeTrigger wakes submitHedgedBatches. overdueCount requests have exceeded the hedge delay. Any goroutine may use the two.
+	hedgeTrigger signal
+	overdueCount atomic.Int32
+	// roundTrip estimates the time of the current node's fastest answers, in nanoseconds.
+	roundTrip atomic.Int64
+	// signedMutex guards pendingTransfer.isSigned, because a transfer can be in a batch for each of two nodes.
+	signedMutex sync.Mutex
 }
 
 // batchOutcome is a batch whose request has ended.

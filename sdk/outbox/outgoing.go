@@ -135,19 +135,13 @@ func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
 		}
 	}()
 	var isFarBehind bool
-	read := func(ctx context.Context, client *sdk.Client) (err error) {
+	err = r.callNode(ctx, func(client *sdk.Client) (err error) {
 		isFarBehind, err = r.readUnreadBlocks(ctx, client, true)
+		if errors.Is(err, sdk.ErrHistoryUnavailable) {
+			isFarBehind, err = true, nil // The member may have sent nothing in the blocks that the node lacks.
+		}
 		return err
-	}
-	if !r.nodes.ReadFromFasterNode(ctx, read) {
-		err = r.callNode(ctx, func(client *sdk.Client) error {
-			if err := read(ctx, client); !errors.Is(err, sdk.ErrHistoryUnavailable) {
-				return err
-			}
-			isFarBehind = true // The member may have sent nothing in the blocks that the node lacks.
-			return nil
-		})
-	}
+	})
 	if err != nil || !isFarBehind {
 		return err
 	}
@@ -176,26 +170,35 @@ func (r *outgoingReader) getProvedHeader(ctx context.Context, client *sdk.Client
 	return provedHeader{header, requestTime}, err
 }
 
+// readStart is what the followed members had read before a read.
+type readStart struct {
+	members  memberSet
+	states   []storage.Member
+	lastRead sdk.BlockID
+	// from is the first position that one of them has not read.
+	from types.Position
+}
+
+func (r *outgoingReader) getReadStart() readStart {
+	start := readStart{members: r.followed, lastRead: r.finalized, from: endOfChain}
+	for _, member := range r.followed.listMembers() {
+		state := r.store.GetMember(member)
+		start.states, start.from = append(start.states, state), types.MinPosition(start.from, getFirstUnread(state.NextOutgoing))
+	}
+	return start
+}
+
 // readUnreadBlocks reads every block that is unread for a followed member, unless there are many and canSkip is set.
 func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Client, canSkip bool) (isFarBehind bool, err error) {
 	finalized, err := r.getProvedHeader(ctx, client)
 	if err != nil {
 		return false, err
 	}
-	var members memberSet
-	var states []storage.Member
-	var lastRead sdk.BlockID
-	from := endOfChain
-	err = r.updateState(ctx, func() {
-		members, lastRead = r.followed, r.finalized
-		for _, member := range members.listMembers() {
-			state := r.store.GetMember(member)
-			states, from = append(states, state), types.MinPosition(from, getFirstUnread(state.NextOutgoing))
-		}
-	})
-	if err != nil {
+	var start readStart
+	if err := r.updateState(ctx, func() { start = r.getReadStart() }); err != nil {
 		return false, err
 	}
+	members, lastRead, from := start.members, start.lastRead, start.from
 	finalizedSlot := finalized.Position.GetSlot()
 	if lastRead.Position.IsBefore(from) && finalizedSlot >= from.GetSlot()+minSkippedSlots {
 		from, err = r.applyCachedBranch(ctx, client, finalized.BlockHeader, lastRead, from, &members)
@@ -211,7 +214,7 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 	if err != nil {
 		return false, err
 	}
-	return false, r.updateState(ctx, func() { r.markRead(states, finalized) })
+	return false, r.updateState(ctx, func() { r.markRead(start.states, finalized) })
 }
 
 // applyCachedBranch applies the finalized part of the cached branch after parent, which is before from, and returns the first unread

@@ -26,6 +26,8 @@ type pendingTransfer struct {
 	// nodeNumber is that of the last node that acknowledged its submission.
 	nodeNumber               uint16
 	isSigned, isAcknowledged bool
+	// isHedged is set if the second node has acknowledged it, which changes no stage.
+	isHedged bool
 	// isCancellation is set if the transfer cancels entry.
 	isCancellation bool
 	// isIgnored is set if its result in block decides nothing.
@@ -72,6 +74,8 @@ type senderQueue struct {
 	heldAt time.Time
 	// Its batches have followed each other without a pause of yieldDuration from busyTime until answerTime.
 	busyTime, answerTime time.Time
+	// hedgeRefusalTime is when the second node last refused one of its transfers.
+	hedgeRefusalTime time.Time
 	// queryCount status queries were made since its last inclusion.
 	queryCount int
 

@@ -42,6 +42,8 @@ type nodeSession struct {
 	batchLimit   int
 	// refusedAt is when a node was last left for a refusal.
 	refusedAt time.Time
+	// hedgeTime is when a second node last acknowledged a transfer.
+	hedgeTime time.Time
 	// idleSlotCount consecutive slots have included nothing of what waits.
 	idleSlotCount int
 	idleFinality  idleFinality

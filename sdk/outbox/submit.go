@@ -24,13 +24,12 @@ const (
 	submitTimeoutPerTransfer = 2 * time.Millisecond
 )
 
-// batchItem is a transfer in a request. Outside the loop, nothing of queue and only the id of transfer may be read.
+// batchItem is a transfer in a request. Outside the loop, nothing of queue and only the id and isSigned of transfer may be read.
 type batchItem struct {
 	queue    *senderQueue
 	transfer *pendingTransfer
 	uetr     UETR
 	signer   *accountSigner
-	isResent bool // It has been signed before.
 	// wasAcknowledged is as of the request: a segment can include the transfer before the answer is read.
 	wasAcknowledged bool
 }
@@ -60,7 +59,11 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 	defer cancel()
 	var answers []sdk.TransferStatus
 	if len(b.items) > 0 && err == nil {
-		answers, err = s.postBatch(requestContext, client, b)
+		stopHedgeTimer := s.startHedgeTimer(b)
+		postContext, stopWatching := s.watchPolicy(requestContext, b)
+		answers, err = s.postBatch(postContext, client, b)
+		stopWatching()
+		stopHedgeTimer()
 	}
 	isExpired := errors.Is(err, errCheckExpired)
 	if err == nil || isExpired {
@@ -76,7 +79,7 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 			s.answers.applySubmissionAnswers(b.items, answers)
 		}
 		for _, item := range b.items {
-			item.transfer.isSigned, item.queue.keyOutage = true, keyOutage{}
+			item.queue.keyOutage = keyOutage{}
 			item.queue.clearKeyFailure()
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
 				s.gate.resetGate(item.queue)
@@ -96,23 +99,31 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 }
 
 func (s *submitter) postBatch(ctx context.Context, client *sdk.Client, b *batch) ([]sdk.TransferStatus, error) {
-	for index, item := range b.items {
-		if s.options.Testing.OnSigned != nil && !item.isResent {
-			s.options.Testing.OnSigned(b.transfers[index], item.transfer.id)
-		}
-	}
+	s.reportSignatures(b)
 	// Signing, a write of the file or a pause of the process can have taken any time since takeBatch.
 	requestTime := time.Now()
 	if !b.sendDeadline.IsZero() && requestTime.After(b.sendDeadline) {
 		return nil, errCheckExpired
 	}
-	ctx, stopWatching := s.watchPolicy(ctx, b)
-	defer stopWatching()
 	answers, err := client.SubmitTransfers(ctx, b.transfers)
 	if err == nil {
 		s.reportExchange(Exchange{Client: client, IsSubmission: true, RequestTime: requestTime, Answers: answers}, b.items)
 	}
 	return answers, err
+}
+
+func (s *submitter) reportSignatures(b *batch) {
+	if s.options.Testing.OnSigned == nil {
+		return
+	}
+	s.signedMutex.Lock()
+	defer s.signedMutex.Unlock()
+	for index, item := range b.items {
+		if !item.transfer.isSigned {
+			item.transfer.isSigned = true
+			s.options.Testing.OnSigned(b.transfers[index], item.transfer.id)
+		}
+	}
 }
 
 func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigner) {
@@ -179,5 +190,5 @@ func (b *batch) addTransfer(q *senderQueue, index int, signer *accountSigner) {
 	if t.hasSignatureOf(signer) {
 		signed.Signature = t.deviceSignature.value
 	}
-	b.items, b.transfers = append(b.items, batchItem{q, t, t.entry.UETR, signer, t.isSigned, t.isAcknowledged}), append(b.transfers, signed)
+	b.items, b.transfers = append(b.items, batchItem{q, t, t.entry.UETR, signer, t.isAcknowledged}), append(b.transfers, signed)
 }

@@ -271,15 +271,17 @@ func (n *Network) appendBlock(snapshot consensus.Snapshot) {
 
 // collectTransfers takes each sender's queue from one node. Which node rotates with the slot.
 func (n *Network) collectTransfers() (transfers []types.SignedTransfer) {
-	isSenderTaken := map[uint64]bool{}
+	takenBySender := map[uint64][]types.SignedTransfer{}
 	for offset := range 2 * len(n.Nodes) {
 		node, isSecondPass := n.Nodes[(offset+int(n.lastSlot))%len(n.Nodes)], offset >= len(n.Nodes)
 		if node.behavior.LosesRaces != isSecondPass || node.behavior.IsDown || node.behavior.WithholdsTransfers {
 			continue
 		}
 		for _, sender := range slices.Sorted(maps.Keys(node.held)) {
-			if queue := node.getQueue(sender); !isSenderTaken[sender] && len(queue) > 0 {
-				transfers, isSenderTaken[sender] = append(transfers, queue...), true
+			// A later node's queue counts only if it continues what is taken (FORWARD-5).
+			queue, count := node.getQueue(sender), len(takenBySender[sender])
+			if len(queue) > count && (count == 0 || queue[count-1].Transfer == takenBySender[sender][count-1].Transfer) {
+				transfers, takenBySender[sender] = append(transfers, queue[count:]...), queue
 			}
 		}
 	}
