@@ -286,14 +286,34 @@ func TestFencedSignerDoesNotAnswer(t *testing.T) {
 	requireCounts[*direct.Answers](h.harness, 0, 0, 0)
 }
 
-func TestKeptAttemptsAreBounded(t *testing.T) {
+// Bug 1682: a faulty backup of the next slot displaced this slot's attempts.
+func TestKeptAttemptsAreBoundedForEachSlot(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs)
 	for groupID := range uint64(2 * maxAttemptCount) {
 		attempt := h.newAttempt(1, 1)
-		attempt.GroupID = groupID
+		attempt.Slot, attempt.GroupID = streamingSlot+1, groupID
 		h.sendMessage(0, &direct.Poll{Attempt: attempt})
 	}
 	if count := len(h.core.attempts); count != maxAttemptCount {
 		t.Fatalf("attempt count=%d, expected %d", count, maxAttemptCount)
+	}
+	h.advanceTime(testSilenceMs)
+	h.sendToAll(&direct.Poll{Attempt: h.newAttempt(1, 1)})
+	requireCounts[*direct.Answers](h.harness, 1, 1, 1)
+}
+
+// Bug 1683: an answer to the request on the earlier parent is in flight when the backup replaces that request.
+func TestAnswerToAReplacedRequestCostsNoBuilder(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
+		stale := newSegmentResponse(h.extendHeadAt(1, 1))
+		if isEmpty {
+			stale.Proposals = nil
+		}
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		h.sendMessage(0, stale)
+		h.advanceTime(testSilenceMs)
+		h.answerRequest(0, h.extendHeadAt(1, 1))
+		h.requirePollCount(1)
 	}
 }

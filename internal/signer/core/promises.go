@@ -11,7 +11,7 @@ import (
 // This file has the voter's side of spec/polls.md, and polls.go the backup's. Both only withhold votes, so their
 // state is not stored.
 
-// maxAttemptCount bounds the attempts that a signer keeps. A slot's backups make about three for each failure.
+// maxAttemptCount bounds the attempts that a signer keeps for one slot. A slot's backups make about three for each failure.
 const maxAttemptCount = 64
 
 // attempt is a poll that a usable node has reported.
@@ -37,6 +37,9 @@ func (c *Core) handlePoll(conn *connection, poll *direct.Poll) {
 	}
 	index := slices.IndexFunc(c.attempts, func(kept *attempt) bool { return kept.Attempt == poll.Attempt })
 	if index < 0 {
+		if c.countAttempts(poll.Attempt.Slot) == maxAttemptCount {
+			return
+		}
 		index, _ = slices.BinarySearchFunc(c.attempts, poll.Attempt, func(kept *attempt, target types.Attempt) int {
 			return protection.CompareAttempts(kept.Attempt, target)
 		})
@@ -50,7 +53,15 @@ func (c *Core) handlePoll(conn *connection, poll *direct.Poll) {
 		kept.selection, kept.frameTimeMs = poll.Selection, c.now.MonotonicMs
 	}
 	c.attempts = slices.DeleteFunc(c.attempts, func(kept *attempt) bool { return int64(kept.Slot) < c.schedule.slot })
-	c.attempts = c.attempts[max(len(c.attempts)-maxAttemptCount, 0):]
+}
+
+func (c *Core) countAttempts(slot uint64) (count int) {
+	for _, kept := range c.attempts {
+		if kept.Slot == slot {
+			count++
+		}
+	}
+	return count
 }
 
 // isAttemptOpen is false for the zero value. It is also false for an unknown parent in the attempt's slot, which no

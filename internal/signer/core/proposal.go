@@ -44,6 +44,14 @@ func (p *proposal) getRequestID() uint64 {
 	return p.plan.position.Encode()
 }
 
+// mayBeAnsweredBy allows for the answer to a replaced request: a view change has the same position on every parent.
+func (p *proposal) mayBeAnsweredBy(conn *connection, response *direct.BuildResponse) bool {
+	if isViewChange(p.plan.position) && len(response.Proposals) > 0 {
+		return slices.Contains(p.asked, conn) && response.Proposals[0].Manifest.Block.Header.ParentRoot == p.plan.parent.Root
+	}
+	return slices.Contains(p.unanswered, conn)
+}
+
 // getBuildTimeoutMs leaves a second builder time before the first backup polls.
 func (c *Core) getBuildTimeoutMs() int64 {
 	return min(c.slotMs/3, c.schedule.intervalMs/2+c.getBlockRoundMs()+c.getPacingDelayMs())
@@ -180,7 +188,7 @@ func (c *Core) chooseBuilder(p *proposal, head *types.BlockHeader) *connection {
 func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildResponse) {
 	c.handleFaultyBuildResponse(conn, response)
 	p := c.proposal
-	if p == nil || response.Slot != p.getRequestID() || !slices.Contains(p.unanswered, conn) || c.isExpired(p) {
+	if p == nil || response.Slot != p.getRequestID() || c.isExpired(p) || !p.mayBeAnsweredBy(conn, response) {
 		return
 	}
 	p.unanswered = excludeConnection(p.unanswered, conn)

@@ -14,6 +14,8 @@ const (
 	requestMarginMs = 250
 	// signatureMarginMs is the end of a slot in which no segment is signed, and in which a vote allows no early lock.
 	signatureMarginMs = 100
+	// lockGraceMs follows the end of a slot. After a site's loss, its last certificate arrives at about that end.
+	lockGraceMs = 100
 	// initialLockMarginMs is the end of a slot in which the signer does not lock early on the initial segment.
 	initialLockMarginMs = 250
 	// minBuildMs is what every request leaves the builder.

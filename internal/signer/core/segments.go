@@ -158,7 +158,7 @@ func (c *Core) isLockTimely(position types.Position) bool {
 	nowMs, slotEndMs := c.now.MonotonicMs, c.getSlotEndMs(position)
 	switch {
 	case !position.IsInitial():
-		return nowMs < slotEndMs && c.lastVoteTimeMs < c.getSignatureDeadlineMs(position)
+		return nowMs < slotEndMs+c.schedule.scaleDuration(lockGraceMs) && c.lastVoteTimeMs < c.getSignatureDeadlineMs(position)
 	case c.schedule.segmentLimit > 1:
 		// The next builder does not wait for this certificate (SEGMENT-PARENT-1).
 		return nowMs < slotEndMs-c.schedule.scaleDuration(initialLockMarginMs)

@@ -270,7 +270,8 @@ func TestLateSegmentGetsAVoteButNoEarlyLock(t *testing.T) {
 		voteMs, certifiedMs int64
 		isLocked            bool
 	}{
-		{-signatureMarginMs - 1, -1, true}, {-signatureMarginMs, -1, false}, {-signatureMarginMs - 1, 0, false}, {testIntervalMs, testIntervalMs, false},
+		{-signatureMarginMs - 1, lockGraceMs - 1, true}, {-signatureMarginMs, -1, false},
+		{-signatureMarginMs - 1, lockGraceMs, false}, {testIntervalMs, testIntervalMs, false},
 	} {
 		h := newStreamingHarness(t, testRoundMs)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
@@ -289,7 +290,11 @@ func TestLateSegmentGetsAVoteButNoEarlyLock(t *testing.T) {
 func TestBackupDiscardsItsViewChangeAfterAVote(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
 	h.importBlock(h.extendHeadAt(0, 1), 0, 1, 2)
+	h.advanceTime(testSilenceMs)
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
 	h.answerRequest(0, h.extendHeadAt(1, 1))
+	requireCounts[*direct.ConfirmRequest](h.harness, 0, 0, 0)
+	h.answerPoll(h.newUnboundAnswer(), testTotalStake)
 	h.requireSigned(h.extendHeadAt(1, 1), false)
 }
 

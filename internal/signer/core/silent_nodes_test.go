@@ -90,8 +90,11 @@ func TestSecondBuilderIsAskedBeforeABackupsTurn(t *testing.T) {
 }
 
 func TestSegmentPastTheVoteDeadlineIsNotSigned(t *testing.T) {
-	h := newMemberHarness(t, streamingSlot+1)
-	h.advanceTo(streamingSlot, testSlotMs-signatureMarginMs)
-	h.answerRequest(0, h.extendHeadAt(1, 1))
-	h.requireSigned(h.extendHeadAt(1, 1), false)
+	for offsetMs, expected := range map[int64]bool{testSlotMs - signatureMarginMs - 1: true, testSlotMs - signatureMarginMs: false} {
+		h := newMemberHarness(t, streamingSlot+1)
+		h.advanceTo(streamingSlot, offsetMs)
+		h.answerRequest(0, h.extendHeadAt(1, 1))
+		h.answerPoll(h.newUnboundAnswer(), testTotalStake)
+		h.requireSigned(h.extendHeadAt(1, 1), expected)
+	}
 }

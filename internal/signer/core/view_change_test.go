@@ -320,13 +320,13 @@ func TestReorderedAndRepeatedOffersGetOneChainOfVotes(t *testing.T) {
 	}
 }
 
-// The last segment reached the backup only in the next slot, and the others certified it.
+// The last segment never reaches the backup's signer, and the others certify it.
 func TestBackupThatMissedTheLastVoteContinues(t *testing.T) {
 	c := newCluster(t)
 	last := c.buildLastSegmentBeforeSilentProposer()
 	c.getBlockDelayMs = func(signer int, block *signertest.Block) int64 {
 		if block == last && signer == 1 {
-			return 2 * signatureMarginMs
+			return 2 * testSlotMs
 		}
 		return 0
 	}
