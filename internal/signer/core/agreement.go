@@ -41,6 +41,20 @@ func newProtectionBlock(offer *direct.Offer) *protection.Block {
 		SetsRoot: offer.Data.SetsRoot, RecentRoots: &offer.RecentRoots}
 }
 
+// hashedRecentRoots is a recent_roots vector with its root.
+type hashedRecentRoots struct {
+	roots [types.RecentRootCount]types.Root
+	root  types.Root
+}
+
+// hashRecentRoots caches its latest result, since every node offers the same vector with each segment of a slot.
+func (c *Core) hashRecentRoots(roots *[types.RecentRootCount]types.Root) types.Root {
+	if c.cachedRecentRoots == nil || c.cachedRecentRoots.roots != *roots {
+		c.cachedRecentRoots = &hashedRecentRoots{*roots, ssz.HashTreeRoot(roots)}
+	}
+	return c.cachedRecentRoots.root
+}
+
 // checkOffer compares an offer with its header (SIGNER-AGREE-1). Two offers that pass it are
 // byte-identical if their data are equal, because block_root commits to everything else.
 func (c *Core) checkOffer(offer *direct.Offer) error {
@@ -48,7 +62,7 @@ func (c *Core) checkOffer(offer *direct.Offer) error {
 	if err := checkHeader(header); err != nil {
 		return err
 	}
-	if root := ssz.HashTreeRoot(&offer.RecentRoots); root != header.RecentRootsRoot {
+	if root := c.hashRecentRoots(&offer.RecentRoots); root != header.RecentRootsRoot {
 		return fmt.Errorf("SIGNER-AGREE-1: root(recent_roots)=%s, expected the header's %s", root, header.RecentRootsRoot)
 	}
 	expected := types.VoteData{Position: header.Position, BlockRoot: header.Root(), SetsRoot: header.SetsRoot,

@@ -249,8 +249,9 @@ func (c *Core) listUsableConnections() []*connection {
 
 func filterConnections(connections []*connection, isKept func(*connection) bool) []*connection {
 	var kept []*connection
-	for _, conn := range connections {
+	for index, conn := range connections {
 		if isKept(conn) {
+			kept = slices.Grow(kept, len(connections)-index) // One allocation instead of three.
 			kept = append(kept, conn)
 		}
 	}

@@ -74,8 +74,9 @@ type Core struct {
 	isLockLate bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
 	inheritedVoteSlot uint64
-	blockVotes        []*signedVote  // this process's votes of the last voteMemorySlots slots
-	cachedSignature   *voteSignature // nil before the first vote
+	blockVotes        []*signedVote      // this process's votes of the last voteMemorySlots slots
+	cachedSignature   *voteSignature     // nil before the first vote
+	cachedRecentRoots *hashedRecentRoots // nil before the first offer
 	isStopped         bool
 
 	routes            []*routeState // one for each listed proposal slot

@@ -63,6 +63,13 @@ func appendSample[T any](samples []T, sample T, maxCount int) []T {
 	return append(samples[max(len(samples)+1-maxCount, 0):], sample)
 }
 
+// selectSample returns the sample at index in ascending order. It runs many times for each event, and sorts on the stack.
+func selectSample(samples []int64, index int) int64 {
+	sorted := append(make([]int64, 0, max(blockRoundSampleCount, finalizeRoundSampleCount)), samples...)
+	slices.Sort(sorted)
+	return sorted[index]
+}
+
 func (c *Core) appendRoundSample(samplesMs []int64, startMs int64, maxCount int) []int64 {
 	if roundMs := c.now.MonotonicMs - startMs; roundMs <= maxRoundSlots*c.slotMs {
 		return appendSample(samplesMs, roundMs, maxCount)
@@ -121,20 +128,20 @@ func listCertifiers(connections []*connection, block protection.BlockID) []*conn
 // getBlockRoundMs returns R of SEGMENT-PACE-1. It leaves out the longest sample, since one late certificate,
 // as at the loss of a site, would otherwise move every backup's poll past the slot's end.
 func (c *Core) getBlockRoundMs() int64 {
-	samples := slices.Sorted(slices.Values(c.pacing.blockRoundsMs))
+	samples := c.pacing.blockRoundsMs
 	if len(samples) == 0 {
 		return c.schedule.scaleDuration(initialBlockRoundMs)
 	}
-	return samples[min(len(samples)-1, blockRoundSampleCount-2)]
+	return selectSample(samples, min(len(samples)-1, blockRoundSampleCount-2))
 }
 
 // getFinalizeRoundMs returns T of SEGMENT-PACE-1, or false before its first sample.
 func (c *Core) getFinalizeRoundMs() (int64, bool) {
-	samples := slices.Sorted(slices.Values(c.pacing.finalizeRoundsMs))
+	samples := c.pacing.finalizeRoundsMs
 	if len(samples) == 0 {
 		return 0, false
 	}
-	return samples[(len(samples)-1)/2], true
+	return selectSample(samples, (len(samples)-1)/2), true
 }
 
 // getBusyMs returns the part of a finalize round of roundMs that the links' delays do not explain.
