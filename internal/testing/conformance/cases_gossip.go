@@ -52,6 +52,14 @@ func countMessages(observer *testpeer.Peer, topic string, value any) (count int)
 	return count
 }
 
+// countMessagesExceptHead leaves out the valid head, which the node gossips if it has fetched it and lacks its certificate (POLL-ECHO-1).
+func (h *harness) countMessagesExceptHead(observer *testpeer.Peer) int {
+	head := ssz.MarshalUnchecked(h.chain.GetHead().Block)
+	return len(slices.DeleteFunc(slices.Clone(observer.Observe().Messages), func(message testpeer.Message) bool {
+		return message.Topic == "block" && bytes.Equal(message.Data, head)
+	}))
+}
+
 func (h *harness) waitForMessage(description string, observer *testpeer.Peer, topic string, value any) {
 	h.waitUntil(description+" on topic "+topic, func() bool { return countMessages(observer, topic, value) > 0 })
 }
@@ -167,7 +175,7 @@ func checkScoring(h *harness) {
 	h.expectBanned("40 blocks with bad signatures", banned)
 	h.node.waitForLogLine("NET-SCORE-1", banned, "bad_block_signature|GOSSIP-BLOCK-5|STF-HEADER-4|reject")
 	h.waitForMetric("puddlewick_banned_peers_total", 1)
-	expectEqual(h, "count of forwarded invalid blocks", len(observer.Observe().Messages), 0)
+	expectEqual(h, "count of forwarded invalid blocks", h.countMessagesExceptHead(observer), 0)
 	// The forged blocks must not have used up the proposer's slot.
 	h.expectRelayed(tolerated, observer, "block", valid)
 }

@@ -143,7 +143,7 @@ func checkMalformedGossip(h *harness) {
 	_ = h.connectPeer().WriteGossip(append(binary.AppendUvarint(nil, 1000), generateNoise(0, 1000)...))
 	_ = h.connectPeer().Publish("no_such_topic", generateNoise(0, 1000))
 	h.waitSlots(1)
-	expectEqual(h, "count of forwarded malformed messages", len(observer.Observe().Messages), 0)
+	expectEqual(h, "count of forwarded malformed messages", h.countMessagesExceptHead(observer), 0)
 	watch.expectKeepsFinalizing()
 }
 

@@ -292,7 +292,7 @@ func checkPadding(h *harness) {
 		_ = padder.PublishPadded("block", ssz.MarshalUnchecked(block), paddingBytes) // The node may end the stream.
 	}
 	h.waitSlots(1)
-	expectEqual(h, "count of forwarded padded messages", len(observer.Observe().Messages), 0)
+	expectEqual(h, "count of forwarded padded messages", h.countMessagesExceptHead(observer), 0)
 	h.expectRelayed(h.peer, observer, "block", block)
 }
 
