@@ -16,6 +16,10 @@ const (
 	minHeadroomBytes = 3 << 20
 	// headroomBlockCount keeps the allocation of one block from starting a collection by itself.
 	headroomBlockCount = 2
+	// Outside a stall and its drain, the headroom is also healthyHeadroomBlockCount such blocks, up to maxHealthyHeadroomBytes. A
+	// slot allocates about ten times its transfers, and a collection costs as much as the import of 2,000 (journal/teal-cpu.md).
+	healthyHeadroomBlockCount = 12
+	maxHealthyHeadroomBytes   = 48 << 20
 	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
 	liveHeadroomDivisor = 8
 	// Free pages may take minFreePageBytes above the heap target, or this share above the heap goal.
@@ -24,7 +28,17 @@ const (
 )
 
 // heapSizes describes the heap after a collection, in bytes.
-type heapSizes struct{ live, scannable, roots, overhead, state, block int }
+type heapSizes struct {
+	live, scannable, roots, overhead, state, block int
+	isHealthy                                      bool
+}
+
+func (s heapSizes) computeHealthyHeadroomBytes() int {
+	if !s.isHealthy {
+		return 0
+	}
+	return min(healthyHeadroomBlockCount*s.block, maxHealthyHeadroomBytes)
+}
 
 func (s heapSizes) computeTargetBytes() int {
 	return s.state + networkBytes + max(minBlockRoomBytes, targetBlockCount*s.block)
@@ -35,7 +49,7 @@ func (s heapSizes) computeTargetBytes() int {
 // what a collection scans, which bounds the collector's work for each allocated byte.
 func computeGCPercent(sizes heapSizes) int {
 	headroomBytes := max(sizes.computeTargetBytes()-sizes.live, minHeadroomBytes, headroomBlockCount*sizes.block,
-		sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
+		sizes.computeHealthyHeadroomBytes(), sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
 	return 100*headroomBytes/max(sizes.live, 1) + 1
 }
 
@@ -44,13 +58,15 @@ func computeGCPercent(sizes heapSizes) int {
 // maps new ones. The allowance exceeds the 3% that the runtime reserves, so the limit does not lower the goal.
 func computeMemoryLimit(sizes heapSizes) int {
 	goalBytes := sizes.live + (sizes.live+sizes.roots)*computeGCPercent(sizes)/100
-	return sizes.overhead + max(sizes.computeTargetBytes()+minFreePageBytes, goalBytes+goalBytes/freePageDivisor)
+	// Large blocks fragment the heap, and each released page would soon fault again.
+	freeBytes := max(goalBytes/freePageDivisor, sizes.computeHealthyHeadroomBytes()/4)
+	return sizes.overhead + max(sizes.computeTargetBytes()+minFreePageBytes, goalBytes+freeBytes)
 }
 
 // paceCollector applies computeGCPercent and computeMemoryLimit now and after each collection.
-func paceCollector(measureWorkingSet func() (stateBytes, blockBytes int)) {
+func paceCollector(measureWorkingSet func() (stateBytes, blockBytes int, isHealthy bool)) {
 	sizes := readHeapSizes()
-	sizes.state, sizes.block = measureWorkingSet()
+	sizes.state, sizes.block, sizes.isHealthy = measureWorkingSet()
 	debug.SetGCPercent(computeGCPercent(sizes))
 	debug.SetMemoryLimit(int64(computeMemoryLimit(sizes)))
 	// The object is unreachable, so its cleanup runs after the next collection.

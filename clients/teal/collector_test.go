@@ -28,3 +28,17 @@ func TestMemoryLimitDoesNotLowerHeapGoal(t *testing.T) {
 		}
 	}
 }
+
+func TestHighLoadGetsBoundedHeadroomExceptInAStall(t *testing.T) {
+	const mebibyte = 1 << 20
+	for _, test := range []struct {
+		blockBytes  int
+		isHealthy   bool
+		expectedMiB int
+	}{{mebibyte / 4, true, 10}, {2 * mebibyte, true, 24}, {8 * mebibyte, true, 48}, {8 * mebibyte, false, 16}} {
+		sizes := heapSizes{live: 100 * mebibyte, state: 20 * mebibyte, block: test.blockBytes, isHealthy: test.isHealthy}
+		if actualMiB := computeGCPercent(sizes) - 1; actualMiB != test.expectedMiB {
+			t.Errorf("sizes=%+v: headroom=%d MiB, expected %d", sizes, actualMiB, test.expectedMiB)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type View struct {
 	FinalizedMembers []types.Member
 	// HighestSlot is the highest slot of any block in the tree.
 	HighestSlot uint64
+	// HasStallBacklog is that of the Chain.
+	HasStallBacklog bool
 
 	// rootBeforeFinalizedSlot is the latest ancestor of the finalized block in an earlier slot.
 	rootBeforeFinalizedSlot types.Root
@@ -85,7 +87,7 @@ func (c *Chain) GetView() *View {
 	view := &View{
 		Entries: slices.Clip(c.headChain), FinalizedHorizon: c.finality.Horizon, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Horizon.GetSlot()),
 		StateBytes: c.main.state.Measure() + c.shrunkBytes, Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core,
-		HeadSchedule: c.GetHeadSchedule(), HighestSlot: c.findHighestSlot(),
+		HeadSchedule: c.GetHeadSchedule(), HighestSlot: c.findHighestSlot(), HasStallBacklog: c.HasStallBacklog(),
 		HighestCertificate: c.GetHighestCertificate(), finalizedSchedule: c.FindSchedule(c.GetFinalized()), schedules: c.schedules, committees: c.committees,
 	}
 	view.FinalizedMembers, view.failedRoots, view.failedDescendants = c.finalizedState.Core.Members, c.listFailedRoots(), c.failures.descendants

@@ -111,9 +111,11 @@ func (m *Metrics) CountGossip(topic, result string, size int) {
 	m.gossipMessages.WithLabelValues(topic, result).Inc()
 }
 
-// MeasureWorkingSet returns the sizes of the head's state and of an average recent block.
-func (n *Node) MeasureWorkingSet() (stateBytes, blockBytes int) {
-	return n.snapshot.Load().StateBytes, int(n.Metrics.recentBlockBytes.Load())
+// MeasureWorkingSet returns the sizes of the head's state and of an average recent block. isHealthy is false in a stall
+// and its drain.
+func (n *Node) MeasureWorkingSet() (stateBytes, blockBytes int, isHealthy bool) {
+	snapshot := n.snapshot.Load()
+	return snapshot.StateBytes, int(n.Metrics.recentBlockBytes.Load()), !snapshot.HasStallBacklog
 }
 
 // MemoryUsage is the approximate size and the limit, in bytes, of a cache, pool, queue or index.
