@@ -31,7 +31,7 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 
 // Seal returns the encoding of *pointer followed by its checksum.
 func Seal(pointer any) []byte {
-	data := ssz.Encode(pointer)
+	data := ssz.Append(make([]byte, 0, ssz.Measure(pointer)+4), pointer)
 	return binary.LittleEndian.AppendUint32(data, ComputeChecksum(data))
 }
 

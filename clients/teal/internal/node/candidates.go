@@ -40,6 +40,8 @@ type candidateService struct {
 
 	// The ChainService's lock guards the remaining fields.
 	unverified map[uint64]*unverifiedTransfers
+	// spare has the emptied buffers of the last verification, or is nil.
+	spare      *unverifiedTransfers
 	counts     map[memberSlot]*forwardedCounts
 	timer      *time.Timer
 	verifiedAt time.Time
@@ -108,8 +110,10 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	if len(c.unverified) == 0 {
 		c.timer = time.AfterFunc(delay, c.verifyAfterImports)
 	}
-	collected := cmp.Or(c.unverified[batch.Slot], &unverifiedTransfers{})
-	c.unverified[batch.Slot] = collected
+	if c.unverified[batch.Slot] == nil {
+		c.unverified[batch.Slot], c.spare = cmp.Or(c.spare, &unverifiedTransfers{}), nil
+	}
+	collected := c.unverified[batch.Slot]
 	collected.transfers = append(collected.transfers, fresh...)
 	for range fresh.Len() {
 		collected.counts = append(collected.counts, counts)
@@ -152,6 +156,7 @@ func (c *candidateService) verifyCollected() {
 					counts.failedCount++
 				}
 			}
+			c.spare = &unverifiedTransfers{unverified[slot].transfers[:0], unverified[slot].counts[:0]}
 		})
 	}
 }
@@ -160,5 +165,6 @@ func (c *candidateService) verifyCollected() {
 func (c *candidateService) expireCandidates() {
 	n := c.node
 	n.Chain.pool.ExpireCandidates(n.GetTimeMs())
+	c.spare = nil
 	maps.DeleteFunc(c.counts, func(key memberSlot, _ *forwardedCounts) bool { return int64(key.slot) < n.GetClockSlot() })
 }

@@ -16,6 +16,7 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 	if len(body.Results) != count {
 		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "results=%d, expected %d", len(body.Results), count)
 	}
+	t.undo.Evictions = slices.Grow(t.undo.Evictions, evictionSize*min(count, len(t.Core.Ledgers)*types.WindowEntries))
 	for index, hash := range body.GetTransferHashes() {
 		transfer := body.Transfers.Get(index)
 		if err := t.checkSequence(transfer); err != nil {

@@ -3,6 +3,9 @@ package state
 // slabRecords keeps the records of a recordMap within the allocator's small size classes.
 const slabRecords = 256
 
+// maxSpareSlabs are kept without records, since each segment fills the finalized state's overlay again.
+const maxSpareSlabs = 64
+
 // recordMap maps indices to records of one size. A record keeps its address until retain.
 type recordMap struct {
 	positions []uint32 // By index: the record's position plus 1, or 0.
@@ -49,7 +52,7 @@ func (m *recordMap) retainRecords(isKept func(index uint64, record []byte) bool)
 			m.positions[index] = 0
 		}
 	}
-	slabCount := (len(kept) + slabRecords - 1) / slabRecords
+	slabCount := min((len(kept)+slabRecords-1)/slabRecords+maxSpareSlabs, len(m.slabs))
 	clear(m.slabs[slabCount:])
 	m.indices, m.slabs = kept, m.slabs[:slabCount]
 }
