@@ -77,6 +77,7 @@ func (c *ChainService) publishChanges() {
 	if hasNewHead {
 		n.segments.noteHead(current.GetHead())
 		n.echoes.noteHead(current.GetHead())
+		c.pool.NoteClockSlot(n.GetClockSlot())
 		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
 		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
 		n.omissions.checkHead(current)
@@ -202,9 +203,6 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 	n.previews.expirePreviews()
 	n.Gossip.compareHeader(event.Block)
 	c.validator.PoolBlockEvidence(&event.Block.Body)
-	if event.Entry == c.chain.GetHead() {
-		c.pool.NoteHeadBlock(slot, max(event.Block.Body.Transfers.Len(), int(c.chain.GetHeadState().Core.SlotTransferCount)))
-	}
 	if event.Signers != nil && event.Entry == c.chain.GetHead() {
 		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.GetBlockSlot(), GroupIDs: event.Signers,
 			Committee: event.ParentCommittee})

@@ -178,6 +178,7 @@ func (f *forwardingService) addStreamedNodes(targets *forwardingTargets) {
 func (f *forwardingService) forwardTransfers(isDue bool) {
 	n, service := f.node, f.node.Chain
 	slot, phase := f.getPhase()
+	service.pool.NoteClockSlot(n.GetClockSlot())
 	queuedCount := service.pool.CountForwardable()
 	isSending := (queuedCount > 0 || f.isActive()) && service.state != syncer.StateSyncing
 	targets := f.updateTargets(slot, isSending)

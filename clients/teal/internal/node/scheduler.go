@@ -93,7 +93,6 @@ func (s *scheduler) startSlot(slot int64) {
 		} else {
 			service.pool.DropPassed()
 		}
-		service.pool.NoteSlotStart(slot)
 		s.forwarding.startSlot()
 		s.previews.expirePreviews()
 		demand := service.buildDialDemand()

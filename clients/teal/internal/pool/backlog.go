@@ -1,79 +1,38 @@
 package pool
 
-import "puddlewick.example/puddlewick/clients/teal/internal/types"
-
-// These parameters limit forwarding while blocks are full or do not drain the queues, since most of it would be wasted (FORWARD-3 step 7).
 const (
-	recentBlockCount     = 4
-	minFullBlockCount    = 2
-	backlogLimitDivisor  = 16
-	minBacklogPlanLength = 1024
-	minStarvedPlanLength = 256
+	// A node has a backlog if it has not drained, within backlogSlotCount clock slots, what it had queued at their start.
+	backlogSlotCount    = 4
+	minBacklogPlanLimit = 256
 )
 
-// recentBlock describes one of the latest slots of which a block became the head.
-type recentBlock struct {
-	slot   uint64
-	isFull bool
-	// includedCount is the number of queued transfers that it included.
-	includedCount int
+// slotProgress describes the queues in one clock slot.
+type slotProgress struct {
+	// queuedCount is their length at its start, and includedCount is included(k) of FORWARD-3.
+	queuedCount, includedCount int
 }
 
-// NoteHeadBlock must precede the UpdateHead for an imported block that has become the head. transferCount
-// includes the earlier segments of its slot.
-func (p *Pool) NoteHeadBlock(slot uint64, transferCount int) {
-	if slot != p.recentBlocks[0].slot {
-		copy(p.recentBlocks[1:], p.recentBlocks[:])
-		p.recentBlocks[0] = recentBlock{slot: slot}
+// NoteClockSlot must precede UpdateHead and UpdatePlan in each new clock slot.
+func (p *Pool) NoteClockSlot(slot int64) {
+	if slot < p.clockSlot {
+		clear(p.recentSlots[:])
 	}
-	p.recentBlocks[0].isFull = transferCount >= p.blockLimit
-}
-
-// slotStart has the number of queued transfers at the start of a slot.
-type slotStart struct {
-	slot        int64
-	queuedCount int
-}
-
-// NoteSlotStart must be called at the start of each clock slot.
-func (p *Pool) NoteSlotStart(slot int64) {
-	if slot != p.slotStarts[0].slot {
-		copy(p.slotStarts[1:], p.slotStarts[:])
-		p.slotStarts[0] = slotStart{slot, p.count}
+	for range min(slot-p.clockSlot, backlogSlotCount) {
+		copy(p.recentSlots[1:], p.recentSlots[:])
+		p.recentSlots[0] = slotProgress{queuedCount: p.count}
 	}
+	p.clockSlot = slot
 }
 
-// countOverdue returns the number of transfers that were queued three slots ago, or at the last noted start before that.
-func (p *Pool) countOverdue() int {
-	for _, start := range p.slotStarts {
-		if start.slot <= p.slotStarts[0].slot-(recentBlockCount-1) {
-			return start.queuedCount
-		}
-	}
-	return 0
-}
-
-// getBacklogLimits returns the most transfers to forward for one slot, and the most that a build takes from the queues.
-func (p *Pool) getBacklogLimits() (planLimit, buildLimit int) {
-	fullCount, includedCount, maxIncludedCount := 0, 0, 0
-	for _, block := range p.recentBlocks {
-		if block.isFull {
-			fullCount++
-		}
-		includedCount += block.includedCount
-		maxIncludedCount = max(maxIncludedCount, block.includedCount)
-	}
-	switch {
-	case fullCount >= minFullBlockCount:
-		return min(p.blockLimit, max(2*maxIncludedCount, p.blockLimit/backlogLimitDivisor, minBacklogPlanLength)), types.MaxTransfers
-	case includedCount < p.countOverdue():
-		limit := min(p.blockLimit, max(2*maxIncludedCount, minStarvedPlanLength))
-		return limit, limit
-	}
-	return p.blockLimit, types.MaxTransfers
-}
-
+// getPlanLimit returns the most transfers to forward for one slot. In a backlog it follows inclusion, since a whole block from
+// every holder would take the bandwidth that the blocks need (FORWARD-3 step 7).
 func (p *Pool) getPlanLimit() int {
-	planLimit, _ := p.getBacklogLimits()
-	return planLimit
+	includedCount := 0
+	for _, progress := range p.recentSlots {
+		includedCount += progress.includedCount
+	}
+	if includedCount >= p.recentSlots[backlogSlotCount-1].queuedCount {
+		return p.blockLimit
+	}
+	return min(p.blockLimit, max(minBacklogPlanLimit, p.recentSlots[1].includedCount, 2*p.recentSlots[0].includedCount))
 }

@@ -5,48 +5,45 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func TestPlanLimitFollowsInclusionsInABacklog(t *testing.T) {
-	for name, test := range map[string]struct {
-		blocks               [recentBlockCount]recentBlock
-		blockLimit, expected int
-	}{
-		"one full block":      {[recentBlockCount]recentBlock{{0, true, 5}}, 10_000, 10_000},
-		"twice the maximum":   {[recentBlockCount]recentBlock{{0, true, 5}, {0, false, 900}, {0, true, 7}}, 10_000, 1800},
-		"absolute minimum":    {[recentBlockCount]recentBlock{{0, true, 5}, {0, true, 5}}, 10_000, 1024},
-		"relative minimum":    {[recentBlockCount]recentBlock{{0, true, 5}, {0, true, 5}}, 64_000, 4000},
-		"at most block limit": {[recentBlockCount]recentBlock{{0, true, 9000}, {0, true, 5}}, 10_000, 10_000},
-	} {
-		pool := Pool{blockLimit: test.blockLimit, recentBlocks: test.blocks}
-		if actual := pool.getPlanLimit(); actual != test.expected {
-			t.Errorf("%s: limit=%d, expected %d", name, actual, test.expected)
-		}
-	}
-}
-
-func TestQueuesThatBlocksDoNotDrainLimitPlansAndBuildsUntilTheyDo(t *testing.T) {
-	f := newFixture(t, 2000)
-	f.network.MaxTransfersPerBlock = 2000
+func TestForwardingFollowsInclusionInABacklogAndBuildsDoNot(t *testing.T) {
+	const queuedCount, blockLimit = 1500, 4000
+	f := newFixture(t, blockLimit)
+	f.network.MaxTransfersPerBlock = blockLimit
 	f.updateLimits(f.current.Head)
-	transfers := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, 900)...)
-	f.checkSubmit(transfers, strings.TrimSpace(strings.Repeat("pending ", transfers.Len())))
-	checkLimits := func(slot int64, expectedPlanLimit, expectedBuiltCount int) {
+	transfers := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, queuedCount)...)
+	f.checkSubmit(transfers, strings.TrimSpace(strings.Repeat("pending ", queuedCount)))
+	var plan *Plan
+	branch := f.genesis.Fork()
+	expectPlan := func(slot int64, includedCount, expectedCount int) {
 		t.Helper()
-		f.NoteSlotStart(slot)
-		if limit, count := f.getPlanLimit(), f.selectBlock().Len(); limit != expectedPlanLimit || count != expectedBuiltCount {
-			t.Errorf("slot=%d: plan_limit=%d and built_count=%d, expected %d and %d", slot, limit, count, expectedPlanLimit, expectedBuiltCount)
+		f.NoteClockSlot(slot)
+		if includedCount > 0 {
+			included := transfers[branch.State.GetNonce(0)*types.TransferSize:][:includedCount*types.TransferSize]
+			branch.Extend(1, state.Candidates{}, included)
+			f.setHead(branch, true, included)
+		}
+		plan = f.UpdatePlan(plan, uint64(slot+1), PhaseAfterBlock, testchain.MemberCount, false)
+		if count, builtCount := len(listNonces(plan)), f.selectBlock().Len(); count != expectedCount || builtCount != f.CountQueued() {
+			t.Errorf("slot=%d: planned_count=%d and built_count=%d, expected %d and %d", slot, count, builtCount, expectedCount, f.CountQueued())
 		}
 	}
-	for slot := range int64(3) {
-		checkLimits(1+slot, 2000, 900)
+	expectPlan(1, 0, queuedCount)
+	expectPlan(3, 0, queuedCount)
+	expectPlan(4, 0, minBacklogPlanLimit)
+	expectPlan(4, 200, 400)
+	expectPlan(4, 100, 600)
+	expectPlan(5, 0, 300)
+	expectPlan(6, 0, minBacklogPlanLimit)
+	expectPlan(7, 400, 800)
+	branch = f.includeTransfers(transfers[:400*types.TransferSize], false) // It returns 300.
+	expectPlan(8, 0, minBacklogPlanLimit)
+	expectPlan(8, 1100, minBacklogPlanLimit)
+	if limit := f.getPlanLimit(); limit != blockLimit {
+		t.Errorf("limit=%d after the drain, expected %d", limit, blockLimit)
 	}
-	checkLimits(4, minStarvedPlanLength, minStarvedPlanLength)
-	f.NoteHeadBlock(4, 256)
-	f.includeTransfers(transfers[:256*types.TransferSize], true)
-	checkLimits(5, 512, 512)
-	f.NoteHeadBlock(5, 644)
-	f.includeTransfers(transfers, true)
-	checkLimits(6, 2000, 0)
 }

@@ -36,9 +36,10 @@ type Plan struct {
 	Backup *Plan
 
 	// copiedBatchCount is the number of batches that Backup reflects.
-	copiedBatchCount    int
+	copiedBatchCount int
+	// phase and limit are those of the last update.
 	phase               Phase
-	isUpdated           bool
+	limit               int
 	generation          uint64
 	count, skippedCount int
 }
@@ -66,16 +67,16 @@ func (p *Pool) markUnplanned(sender uint64, held *queue) {
 // diverged node's does. plan may be nil.
 func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int, isResuming bool) *Plan {
 	plan = p.StartPlan(plan, slot, isResuming)
-	if !plan.isUpdated || plan.phase != phase {
-		plan.phase, plan.isUpdated = phase, true
-		for sender, held := range p.queues {
-			p.markUnplanned(sender, held)
-		}
-	}
 	limit := p.getPlanLimit()
 	if isResuming { // The head of a diverged node says nothing about the current backlog.
 		limit = p.blockLimit
 	}
+	if plan.phase != phase || plan.limit < limit {
+		for sender, held := range p.queues {
+			p.markUnplanned(sender, held)
+		}
+	}
+	plan.phase, plan.limit = phase, limit
 	bulkLimit := limit - limit/earlyReserveDivisor
 	switch phase {
 	case PhaseAwaitingBlock: // The skipped transfers may have to follow, and later nonces are not includable without them.

@@ -57,10 +57,10 @@ type Pool struct {
 	// generation changes whenever a reorg or a reload discards a queue.
 	generation uint64
 	// unplanned lists the senders whose queues may have transfers for the forwarding plan.
-	unplanned    []uint64
-	recentBlocks [recentBlockCount]recentBlock // Newest first.
+	unplanned []uint64
 
-	slotStarts [recentBlockCount]slotStart // Newest first.
+	clockSlot   int64
+	recentSlots [backlogSlotCount]slotProgress // Newest first.
 	// passed is the selection of LoadPassed, and passedCursor the number of such records before the next one.
 	passed       types.Transfers
 	passedCursor int
@@ -146,10 +146,14 @@ func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 		}
 	})
 	if p.hasOverflow && !isDescendant || len(p.detached) >= maxDetachedSenders {
-		return p.Reload(head)
+		updateQueues = p.Reload
 	}
+	oldCount := p.count
 	if err := updateQueues(head); err != nil {
 		return err
+	}
+	if p.count < oldCount || !isDescendant { // Otherwise only a closed nonce gap has lengthened them.
+		p.recentSlots[0].includedCount += oldCount - p.count
 	}
 	if p.count > p.limit || p.hasOverflow && p.count <= p.limit*3/4 {
 		return p.Reload(head)

@@ -140,7 +140,6 @@ func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
 			unloadedCount := min(passedCount, len(held.loaded))
 			p.addCounts(held, -passedCount, -unloadedCount)
-			p.recentBlocks[0].includedCount += passedCount
 			held.firstNonce, held.previousHash, held.waitingSince = current.nonce, held.hashes[passedCount-1].prefix, age
 			held.hashes, held.loaded = dropFront(held.hashes, passedCount), dropFront(held.loaded, unloadedCount)
 		}

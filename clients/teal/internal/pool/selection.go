@@ -192,7 +192,7 @@ func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot typ
 func (p *Pool) HasIncludable(draft *Draft, parent *state.State) bool {
 	for _, senders := range []iter.Seq[uint64]{maps.Keys(p.queues), maps.Keys(p.candidates)} {
 		for sender := range senders {
-			if _, next := p.openSource(draft, parent, sender, new(1)); next != nil && next() != nil {
+			if _, next := p.openSource(draft, parent, sender); next != nil && next() != nil {
 				return true
 			}
 		}
@@ -208,7 +208,7 @@ func (p *Pool) listSenders() []uint64 {
 // countShared returns the number of drafted or includable transfers that are among their sender's first maxSharedTransfers.
 func (p *Pool) countShared(draft *Draft, parent *state.State) (total int) {
 	for _, sender := range slices.Compact(slices.Sorted(slices.Values(p.listSenders()))) {
-		if _, next := p.openSource(draft, parent, sender, new(maxSharedTransfers)); next != nil {
+		if _, next := p.openSource(draft, parent, sender); next != nil {
 			count := int(draft.getEnd(sender, parent.GetAccount(sender)).nonce - parent.GetNonce(sender))
 			for count < maxSharedTransfers && next() != nil {
 				count++
@@ -225,10 +225,9 @@ func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *sta
 	for sender, end := range draft.ends {
 		excessCount += max(0, int(end.nonce-parent.GetNonce(sender))-maxSharedTransfers)
 	}
-	_, queueRoom := p.getBacklogLimits()
 	countOthers := sync.OnceValue(func() int { return p.countShared(draft, parent) })
 	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), p.listSenders(), func(sender uint64) (uint64, source) {
-		member, next := p.openSource(draft, parent, sender, &queueRoom)
+		member, next := p.openSource(draft, parent, sender)
 		if next == nil || draft.ReservedCount == 0 {
 			return member, next
 		}
@@ -251,8 +250,7 @@ func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *sta
 }
 
 // openSource returns the member of sender, and the source of its transfers that can follow draft on parent, or nil.
-// The source decrements *queueRoom for each queued transfer, and at 0 yields only candidates.
-func (p *Pool) openSource(draft *Draft, parent *state.State, sender uint64, queueRoom *int) (uint64, source) {
+func (p *Pool) openSource(draft *Draft, parent *state.State, sender uint64) (uint64, source) {
 	account := parent.GetAccount(sender)
 	if account == nil || draft.IsCensored(account.GetMember()) {
 		return 0, nil
@@ -260,8 +258,7 @@ func (p *Pool) openSource(draft *Draft, parent *state.State, sender uint64, queu
 	hasLedgers := parent.Core.GetUpgrade().GetVersion(draft.Slot).HasLedgers()
 	current, held, list := draft.getEnd(sender, account), p.queues[sender], p.candidates[sender]
 	return account.GetMember(), func() *types.TransferRecord {
-		if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash && *queueRoom > 0 {
-			*queueRoom--
+		if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash {
 			current.nonce, current.previousHash = current.nonce+1, held.findHash(current.nonce).prefix
 			return queued
 		}
