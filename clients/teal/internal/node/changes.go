@@ -208,6 +208,7 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 			Committee: event.ParentCommittee})
 	}
 	if c.isReady() {
+		n.proposals.noteImport(event.Block)
 		n.Votes.handleEvent(grid.BlockImported{Data: event.Entry.GetVoteData()})
 		go n.Votes.hashExpectedVotes(event.Entry)
 		n.Events.PublishImport(event.Entry)

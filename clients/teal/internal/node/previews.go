@@ -110,8 +110,8 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	}
 	n.segments.limitExcess(draft, tree.GetHead())
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
-	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())),
-		minPreviewParts)
+	limit := min(int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), n.proposals.buildLimit.getMaxCount())
+	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, limit, minPreviewParts)
 	if len(added.PartRoots) == 0 {
 		return
 	}

@@ -22,11 +22,21 @@ type sumRequest struct {
 type proposalService struct {
 	node *Node
 
-	lastSumRequest sumRequest // Guarded by the ChainService's lock.
+	// The ChainService's lock guards the next two fields.
+	lastSumRequest sumRequest
+	buildLimit     buildLimit
 
 	mutex sync.Mutex
 	// confirmations are waiting for their builders' parts.
 	confirmations []*confirmation
+}
+
+// noteImport requires the ChainService's lock, and a ready node.
+func (p *proposalService) noteImport(block *types.SignedBlock) {
+	if n, slot := p.node, block.Header.GetSlot(); block.Header.Position.IsInitial() {
+		delaySlots := -n.getTimeUntil(int64(slot), slotStart).Seconds() / n.Network.GetDuration(1).Seconds()
+		p.buildLimit.noteImport(slot, block.Body.Transfers.Len(), n.Chain.chain.GetBlockLimit(), delaySlots)
+	}
 }
 
 // findBuildParent returns the build parent for slot and the proposer on it, or nil. It requires the ChainService's lock.
@@ -130,9 +140,9 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64, is
 			candidates.Certificates = p.recollectVotes(parent.GetVoteData())
 		}
 	}
-	maxCount := types.MaxTransfers
+	maxCount := p.buildLimit.getMaxCount()
 	if isViewChange { // It must be small enough to be pushed (SEGMENT-BUILD-1).
-		draft, maxCount = n.previews.newDraft(slot), gossip.MaxPushedTransfers
+		draft, maxCount = n.previews.newDraft(slot), min(maxCount, gossip.MaxPushedTransfers)
 	}
 	n.segments.limitExcess(draft, parent)
 	candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {

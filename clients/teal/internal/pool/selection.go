@@ -149,13 +149,17 @@ func (p *Pool) rebaseDraft(draft *Draft, parent *state.State, parentRoot types.R
 	for draft.ends == nil || draft.parentRoot != parentRoot {
 		draft.ends, draft.parentRoot = map[uint64]sequence{}, parentRoot
 		if validCount := draft.advanceEnds(parent, 0, p.IsVerified); validCount < len(draft.Hashes) {
-			draft.isTruncated = true
-			count := validCount - validCount%types.PartTransfers
-			// Assemblies share the dropped parts, which must not be overwritten.
-			draft.Transfers, draft.Hashes = slices.Clip(draft.Transfers[:count*types.TransferSize]), slices.Clip(draft.Hashes[:count])
-			draft.PartRoots, draft.ends = slices.Clip(draft.PartRoots[:count/types.PartTransfers]), nil
+			draft.truncateParts(validCount)
 		}
 	}
+}
+
+// truncateParts keeps the full parts among the first transferCount transfers. rebaseDraft must follow.
+func (d *Draft) truncateParts(transferCount int) {
+	count := transferCount - transferCount%types.PartTransfers
+	// Assemblies share the dropped parts, which must not be overwritten.
+	d.Transfers, d.Hashes = slices.Clip(d.Transfers[:count*types.TransferSize]), slices.Clip(d.Hashes[:count])
+	d.PartRoots, d.ends, d.isTruncated = slices.Clip(d.PartRoots[:count/types.PartTransfers]), nil, true
 }
 
 // ExtendDraft adds at least minPartCount full parts, or none, so that the draft has at most limit
@@ -180,6 +184,9 @@ func (p *Pool) ExtendDraft(draft *Draft, parent *state.State, parentRoot types.R
 
 // SelectTransfers returns at most limit transfers for a block: the draft as far as it is valid, and then others by FORWARD-5.
 func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot types.Root, limit int) types.HashedTransfers {
+	if len(draft.Hashes) > limit { // The build limit has fallen since the previews (FORWARD-6).
+		draft.truncateParts(limit)
+	}
 	p.rebaseDraft(draft, parent, parentRoot)
 	selected := draft.HashedTransfers
 	// The block takes over the spare capacity.
