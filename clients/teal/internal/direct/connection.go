@@ -80,6 +80,11 @@ func (c *Connection) SetAcknowledgeTimeout(timeout time.Duration) error {
 	return errors.Join(c.socket.SetKeepAliveConfig(keepAlive), setUserTimeout(c.socket, timeout))
 }
 
+// SetMaxUnsentBytes makes a write wait while the socket has byteCount bytes that it has not sent.
+func (c *Connection) SetMaxUnsentBytes(byteCount int) error {
+	return setUnsentLimit(c.socket, byteCount)
+}
+
 // GetRoundTrip returns the kernel's smoothed round-trip time, or 0 if it reports none.
 func (c *Connection) GetRoundTrip() time.Duration { return readRoundTrip(c.socket) }
 

@@ -12,3 +12,6 @@ func setUserTimeout(*net.TCPConn, time.Duration) error { return nil }
 
 // readRoundTrip reports no estimate, so certificates go to random links.
 func readRoundTrip(*net.TCPConn) time.Duration { return 0 }
+
+// setUnsentLimit does nothing, so the whole send buffer may be unsent.
+func setUnsentLimit(*net.TCPConn, int) error { return nil }

@@ -3,10 +3,8 @@
 package forward
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +22,15 @@ const (
 	maxQueuedRequests  = 8
 	// A connection whose data is unacknowledged for a slot, or for this long if that is more, has failed.
 	minAcknowledgeTimeout = 2 * time.Second
-	// maxJoinedTransfers bounds the copy with which small batches share a frame.
-	maxJoinedTransfers = 512
+	// maxUnsentBytes keeps transfers from waiting in the socket of a slow connection until their slot has passed (FORWARD-3 step 3).
+	maxUnsentBytes = 16 << 10
 )
 
 // delivery is a plan as far as it was known at one moment.
 type delivery struct {
-	plan    *pool.Plan // Only compared, because its owner extends it.
-	slot    uint64
-	batches []types.Transfers
+	plan               *pool.Plan // Its fields are not read, because its owner changes them.
+	slot, resendNumber uint64
+	batches            []types.Transfers
 }
 
 // target is a node with the goroutine that keeps a connection to it.
@@ -67,6 +65,7 @@ type Forwarder struct {
 	port               *direct.Port
 	slotDuration       time.Duration
 	getSegmentInterval func() time.Duration
+	getClockSlot       func() int64
 	logger             *slog.Logger
 	receivePart        func(payload []byte) error
 
@@ -75,11 +74,11 @@ type Forwarder struct {
 }
 
 // New returns a forwarder without connections. receivePart gets the payload of each requested part.
-func New(port *direct.Port, slotDuration time.Duration, getSegmentInterval func() time.Duration,
+func New(port *direct.Port, slotDuration time.Duration, getSegmentInterval func() time.Duration, getClockSlot func() int64,
 	logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
 	return &Forwarder{
-		port: port, slotDuration: slotDuration, getSegmentInterval: getSegmentInterval, logger: logger, receivePart: receivePart,
-		targets: map[targetKey]*target{},
+		port: port, slotDuration: slotDuration, getSegmentInterval: getSegmentInterval, getClockSlot: getClockSlot,
+		logger: logger, receivePart: receivePart, targets: map[targetKey]*target{},
 	}
 }
 
@@ -139,7 +138,7 @@ func (f *Forwarder) Send(nodes []wire.RouteNode, plan *pool.Plan) {
 	}
 	for _, node := range nodes {
 		if current := f.targets[getTargetKey(node)]; current != nil {
-			current.setDelivery(&delivery{plan, plan.Slot, plan.Batches})
+			current.setDelivery(&delivery{plan, plan.Slot, plan.ResendNumber, plan.Batches})
 		}
 	}
 }
@@ -194,6 +193,7 @@ func (f *Forwarder) serveConnection(ctx context.Context, connection *direct.Conn
 	defer connection.Abort()
 	// Otherwise the kernel's retransmission backoff would outlast a partition by up to that partition's duration.
 	_ = connection.SetAcknowledgeTimeout(max(f.slotDuration, minAcknowledgeTimeout))
+	_ = connection.SetMaxUnsentBytes(maxUnsentBytes)
 	failed := make(chan error, 1)
 	go func() {
 		cause := f.readParts(connection)
@@ -216,41 +216,20 @@ func (f *Forwarder) serveConnection(ctx context.Context, connection *direct.Conn
 	return err
 }
 
-// progress is how much of a plan one connection has sent.
-type progress struct {
-	plan       *pool.Plan
-	batchCount int
-}
-
 func (f *Forwarder) sendBatches(connection *direct.Connection, current *target, sent *progress) error {
 	for {
-		latest := cmp.Or(current.latest.Load(), &delivery{})
-		if latest.plan != sent.plan {
-			*sent = progress{plan: latest.plan}
+		latest := current.latest.Load()
+		if latest == nil || int64(latest.slot) <= f.getClockSlot() {
+			sent.plan = nil // Releases its transfers.
+			return nil
 		}
-		if sent.batchCount == len(latest.batches) {
+		transfers := sent.takeBatch(latest)
+		if len(transfers) == 0 {
 			return nil
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
-		transfers, batchCount := joinBatches(latest.batches[sent.batchCount:])
-		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: transfers}); err != nil {
+		if _, err := connection.Write(wire.EncodeFrame(wire.KindTransferBatch, &wire.TransferBatch{Slot: latest.slot, Transfers: transfers})); err != nil {
 			return err
 		}
-		sent.batchCount += batchCount
 	}
-}
-
-// joinBatches returns the first of batches, joined with as many of the next as fit into maxJoinedTransfers, and their number.
-func joinBatches(batches []types.Transfers) (joined types.Transfers, batchCount int) {
-	batchCount = 1
-	for transferCount := batches[0].Len(); batchCount < len(batches); batchCount++ {
-		transferCount += batches[batchCount].Len()
-		if transferCount > maxJoinedTransfers {
-			break
-		}
-	}
-	if batchCount == 1 {
-		return batches[0], 1
-	}
-	return slices.Concat(batches[:batchCount]...), batchCount
 }

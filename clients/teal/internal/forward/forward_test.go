@@ -26,7 +26,7 @@ func TestSendReleasesOnlyPlansOfEarlierSlots(t *testing.T) {
 
 func TestRedialDelayIsAtMostTwoSegmentIntervals(t *testing.T) {
 	for interval, expected := range map[time.Duration]time.Duration{375 * time.Millisecond: 750 * time.Millisecond, 6 * time.Second: time.Second} {
-		forwarder := New(nil, 6*time.Second, func() time.Duration { return interval }, nil, nil)
+		forwarder := New(nil, 6*time.Second, func() time.Duration { return interval }, nil, nil, nil)
 		if delay := forwarder.getRedialDelay(); delay != expected {
 			t.Errorf("segment_interval=%s: delay=%s, expected %s", interval, delay, expected)
 		}

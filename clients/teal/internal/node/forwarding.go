@@ -224,6 +224,7 @@ func (f *forwardingService) discardPlanAfterViewChange() {
 	}
 	if viewStart := types.NewSegmentPosition(position.GetSlot(), position.GetView(), 1); viewStart != f.resentViewStart {
 		f.plan, f.resentViewStart = nil, viewStart
+		f.node.Chain.pool.ResendAll()
 	}
 }
 

@@ -100,7 +100,7 @@ func OpenSockets(n *Node, bootNodes []wire.PeerEntry) (Ports, error) {
 	}
 	port, err := direct.Listen(joinAddress(n.Options.ListenAddress, n.Options.DirectPort), n.privateKey, n.Network, directHandler{n.Identity}, n.Logger)
 	manager := links.New(links.Parameters{Config: &n.Network.Config, OwnMember: n.GetHello().GetMember(), Book: n.book, Port: port, Handler: n.Votes})
-	return Ports{host, port, manager, forward.New(port, n.Network.GetDuration(1), n.getSegmentInterval, n.Logger, n.proposals.receivePart)}, err
+	return Ports{host, port, manager, forward.New(port, n.Network.GetDuration(1), n.getSegmentInterval, n.GetClockSlot, n.Logger, n.proposals.receivePart)}, err
 }
 
 // getMaxPeers implements NET-PEERS-3: readiness after an outage needs peers of most members.

@@ -173,6 +173,7 @@ func (s *simulatedPorts) Send(nodes []wire.RouteNode, plan *pool.Plan) {
 			s.process.addOutput(func() { s.process.Host.SendTransferBatch(peer, batch) }, "batch", peer)
 		}
 		s.sentPlans[peer] = sentPlan{plan, len(plan.Batches)}
+		plan.NoteSent(len(plan.Batches))
 	}
 }
 

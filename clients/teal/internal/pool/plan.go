@@ -2,12 +2,16 @@ package pool
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 const (
-	maxBatchTransfers = 4096
+	// MaxBatchTransfers bounds what a connection still writes for a slot that has started (FORWARD-3 step 3).
+	MaxBatchTransfers = 256
+	// maxSpareUnplanned is the number of obsolete entries that Pool.unplanned may always have.
+	maxSpareUnplanned = 4096
 	// A sender's transfers past its first bulkPlanTransfers leave part of a plan to others: a quarter
 	// before the deadline, and a thirty-second after it.
 	bulkPlanTransfers   = 1024
@@ -32,9 +36,13 @@ const (
 type Plan struct {
 	Slot    uint64
 	Batches []types.Transfers
+	// ResendNumber changes when what a connection was sent before no longer counts as sent (FORWARD-3 step 2).
+	ResendNumber uint64
 	// Backup is the plan for the nodes that are only backups, or nil before UpdateBackupPlan.
 	Backup *Plan
 
+	// sentBatchCount is the most batches that a connection has begun to write.
+	sentBatchCount atomic.Int64
 	// copiedBatchCount is the number of batches that Backup reflects.
 	copiedBatchCount int
 	// phase and limit are those of the last update.
@@ -53,7 +61,7 @@ type planning struct {
 }
 
 func (p *Pool) markUnplanned(sender uint64, held *queue) {
-	if len(p.unplanned) > 2*len(p.queues)+maxBatchTransfers { // Nothing is being forwarded.
+	if len(p.unplanned) > 2*len(p.queues)+maxSpareUnplanned { // Nothing is being forwarded.
 		slices.Sort(p.unplanned)
 		p.unplanned = slices.DeleteFunc(slices.Compact(p.unplanned), func(other uint64) bool { return p.queues[other] == nil })
 	}
@@ -76,7 +84,7 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 			p.markUnplanned(sender, held)
 		}
 	}
-	plan.phase, plan.limit = phase, limit
+	plan.phase, plan.limit, plan.ResendNumber = phase, limit, p.resendNumber
 	bulkLimit := limit - limit/earlyReserveDivisor
 	switch phase {
 	case PhaseAwaitingBlock: // The skipped transfers may have to follow, and later nonces are not includable without them.
@@ -104,7 +112,7 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 
 // AddTransfers appends batches with transfers, which it keeps.
 func (p *Plan) AddTransfers(transfers types.Transfers) {
-	p.Batches = slices.AppendSeq(p.Batches, slices.Chunk(transfers, maxBatchTransfers*types.TransferSize))
+	p.Batches = slices.AppendSeq(p.Batches, slices.Chunk(transfers, MaxBatchTransfers*types.TransferSize))
 }
 
 // HasUncopiedBatches reports whether the plan has grown since UpdateBackupPlan.
@@ -117,28 +125,57 @@ func (p *Pool) UpdateBackupPlan(plan *Plan) {
 		plan.Backup = &Plan{Slot: plan.Slot}
 	}
 	for _, batch := range plan.Batches[plan.copiedBatchCount:] {
-		plan.Backup.AddTransfers(filterTransfers(batch, func(transfer *types.TransferRecord) bool {
+		plan.Backup.AddTransfers(FilterTransfers(batch, func(transfer *types.TransferRecord) bool {
 			held := p.queues[transfer.GetSender()]
 			return held == nil || transfer.GetNonce() < held.firstNonce+bulkPlanTransfers
 		}))
 	}
-	plan.copiedBatchCount = len(plan.Batches)
+	plan.copiedBatchCount, plan.Backup.ResendNumber = len(plan.Batches), plan.ResendNumber
 }
 
 // ListQueued returns a copy of those of transfers whose sender and nonce are queued.
 func (p *Pool) ListQueued(transfers types.Transfers) types.Transfers {
-	return filterTransfers(transfers, func(transfer *types.TransferRecord) bool {
+	return slices.Clone(FilterTransfers(transfers, func(transfer *types.TransferRecord) bool {
 		return p.queues[transfer.GetSender()].findHash(transfer.GetNonce()) != nil
-	})
+	}))
 }
 
-func filterTransfers(transfers types.Transfers, isKept func(*types.TransferRecord) bool) (kept types.Transfers) {
+// FilterTransfers returns the transfers for which isKept is true. It copies them unless that is all.
+func FilterTransfers(transfers types.Transfers, isKept func(*types.TransferRecord) bool) types.Transfers {
+	kept := transfers[:0:0]
 	for index := range transfers.Len() {
-		if transfer := transfers.Get(index); isKept(transfer) {
+		switch transfer := transfers.Get(index); {
+		case !isKept(transfer):
+		case kept.Len() == index:
+			end := (index + 1) * types.TransferSize
+			kept = transfers[:end:end]
+		default:
 			kept = append(kept, transfer[:]...)
 		}
 	}
 	return kept
+}
+
+// ResendAll makes nothing count as sent on any connection, from the next update of a plan on.
+func (p *Pool) ResendAll() { p.resendNumber++ }
+
+// NoteSent records that a connection has begun to write the first batchCount batches. It is safe for concurrent use.
+func (p *Plan) NoteSent(batchCount int) {
+	for old := p.sentBatchCount.Load(); old < int64(batchCount) && !p.sentBatchCount.CompareAndSwap(old, int64(batchCount)); {
+		old = p.sentBatchCount.Load()
+	}
+}
+
+// unplanUnsent takes back the batches of plan that no connection has begun to write.
+func (p *Pool) unplanUnsent(plan *Plan) {
+	for _, batch := range plan.Batches[plan.sentBatchCount.Load():] {
+		for index := range batch.Len() {
+			if transfer := batch.Get(index); p.queues[transfer.GetSender()] != nil {
+				held := p.queues[transfer.GetSender()]
+				held.plannedNonce = min(held.plannedNonce, transfer.GetNonce())
+			}
+		}
+	}
 }
 
 // StartPlan returns previous if UpdatePlan would extend it, and otherwise the start of a new plan.
@@ -148,9 +185,13 @@ func (p *Pool) StartPlan(previous *Plan, slot uint64, isResuming bool) *Plan {
 	}
 	plan := &Plan{Slot: slot, generation: p.generation}
 	if isResuming {
-		plan.Batches, plan.count = slices.Collect(slices.Chunk(p.passed, maxBatchTransfers*types.TransferSize)), p.passed.Len()
+		p.ResendAll() // Its transfers may compete for a nonce.
+		plan.Batches, plan.count = slices.Collect(slices.Chunk(p.passed, MaxBatchTransfers*types.TransferSize)), p.passed.Len()
 	}
 	isSuccessor := previous != nil && previous.generation == p.generation && (previous.Slot+1 == slot || isResuming)
+	if isSuccessor {
+		p.unplanUnsent(previous)
+	}
 	hasRemainder := false
 	for _, held := range p.queues {
 		hasRemainder = hasRemainder || held.findLoaded(max(held.plannedNonce, held.firstNonce)) != nil
@@ -158,7 +199,7 @@ func (p *Pool) StartPlan(previous *Plan, slot uint64, isResuming bool) *Plan {
 	for _, held := range p.queues {
 		sentEnd := held.plannedNonce
 		if resendNonce := max(held.resendNonce, held.firstNonce); resendNonce < held.skippedEnd {
-			sentEnd = resendNonce
+			sentEnd = min(sentEnd, resendNonce)
 		}
 		held.planning = planning{isListed: held.isListed}
 		if isSuccessor && isResuming && hasRemainder {

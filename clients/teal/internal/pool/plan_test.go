@@ -25,6 +25,7 @@ func TestEarlyPlanLeavesRoomForWhatTheBlockMayOmit(t *testing.T) {
 	transfers := f.genesis.SignSequence(f.random, make([]uint64, 20)...)
 	f.checkSubmit(transfers[:5*types.TransferSize], strings.TrimSpace(strings.Repeat("pending ", 5)))
 	plan := f.UpdatePlan(nil, 1, PhaseAfterDeadline, testchain.MemberCount, false)
+	plan.NoteSent(len(plan.Batches))
 	f.checkSubmit(transfers[5*types.TransferSize:], strings.TrimSpace(strings.Repeat("pending ", 15)))
 	plan = f.UpdatePlan(plan, 2, PhaseAwaitingBlock, testchain.MemberCount, false)
 	f.includeTransfers(transfers[:2*types.TransferSize], true)
@@ -100,8 +101,44 @@ func TestDivergedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
 	for slot, expected := range [][]uint64{{0, 1, 2, 3, 6, 7, 8, 9}, {4, 5, 6, 7, 8, 9}, {0, 1, 2, 3, 6, 7, 8, 9}} {
 		testchain.Check(t, f.LoadPassed(f.current.Head, f.current.Finalized))
 		plan = f.UpdatePlan(plan, uint64(slot), PhaseAfterBlock, testchain.MemberCount, true)
+		plan.NoteSent(len(plan.Batches))
 		if actual := listNonces(plan); !slices.Equal(actual, expected) {
 			t.Errorf("slot=%d: nonces=%d, expected %d", slot, actual, expected)
 		}
 	}
+}
+
+func TestDiscardedBatchesDoNotCountAsSent(t *testing.T) {
+	f := newFixture(t, 100)
+	transfers := f.genesis.SignSequence(f.random, 0, 0, 0, 0)
+	f.checkSubmit(transfers[:2*types.TransferSize], "pending pending")
+	plan := f.UpdatePlan(nil, 1, PhaseAfterDeadline, testchain.MemberCount, false)
+	plan.NoteSent(len(plan.Batches))
+	f.checkSubmit(transfers[2*types.TransferSize:], "pending pending")
+	f.UpdatePlan(plan, 1, PhaseAfterDeadline, testchain.MemberCount, false)
+	if actual, expected := listNonces(f.UpdatePlan(plan, 2, PhaseAwaitingBlock, testchain.MemberCount, false)), []uint64{2, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("nonces=%d, expected %d", actual, expected)
+	}
+}
+
+func TestOnlyAReorgOrAReplacedQueueResendsEverything(t *testing.T) {
+	f := newFixture(t, 100)
+	transfers := f.genesis.SignSequence(f.random, 0, 1, 1)
+	f.checkSubmit(transfers, "pending pending pending")
+	plan := f.UpdatePlan(nil, 1, PhaseAfterBlock, testchain.MemberCount, false)
+	expectResend := func(description string, expected bool) {
+		t.Helper()
+		oldNumber := plan.ResendNumber
+		plan = f.UpdatePlan(plan, plan.Slot+1, PhaseAfterBlock, testchain.MemberCount, false)
+		if actual := plan.ResendNumber != oldNumber; actual != expected {
+			t.Errorf("%s: is_resent=%t, expected %t", description, actual, expected)
+		}
+	}
+	f.includeTransfers(transfers[:types.TransferSize], true)
+	expectResend("an inclusion", false)
+	branch := f.includeTransfers(nil, false)
+	expectResend("a reorg", true)
+	branch.Extend(1, state.Candidates{}, branch.SignSequence(f.random, 1))
+	f.setHead(branch, true, nil)
+	expectResend("a competing transfer", true)
 }

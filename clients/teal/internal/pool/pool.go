@@ -56,6 +56,8 @@ type Pool struct {
 	hasOverflow bool
 	// generation changes whenever a reorg or a reload discards a queue.
 	generation uint64
+	// resendNumber changes whenever a receiver may have dropped a sent transfer, or another may take its nonce.
+	resendNumber uint64
 	// unplanned lists the senders whose queues may have transfers for the forwarding plan.
 	unplanned []uint64
 
@@ -136,6 +138,7 @@ func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 		if err := p.log.RevertHead(ancestorHeight); err != nil {
 			return err
 		}
+		p.ResendAll()
 		updateQueues = p.requeueReverted
 	}
 	p.filterCandidates(func(sender uint64, list *candidateList) {

@@ -276,6 +276,7 @@ func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 		t.Errorf("senders=%s, expected %s (FORWARD-5)", actual, expected)
 	}
 	plan := f.UpdatePlan(nil, 1, PhaseAfterDeadline, testchain.MemberCount, false)
+	plan.NoteSent(len(plan.Batches))
 	if resumed := f.UpdatePlan(plan, 2, PhaseAfterDeadline, testchain.MemberCount, true); slices.Concat(plan.Batches...).Len() != 8 ||
 		slices.Concat(resumed.Batches...).Len() != 1 {
 		t.Errorf("plans have %d and %d transfers, expected 8 and 1 (FORWARD-3)", slices.Concat(plan.Batches...).Len(), slices.Concat(resumed.Batches...).Len())

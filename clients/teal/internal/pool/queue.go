@@ -178,6 +178,7 @@ func (p *Pool) removeQueue(sender uint64) {
 	if held := p.queues[sender]; held != nil {
 		p.addCounts(held, -len(held.hashes), -len(held.loaded))
 		delete(p.queues, sender)
+		p.ResendAll()
 	}
 }
 

@@ -16,6 +16,7 @@ func (p *Pool) Reload(head *state.State) error {
 	p.detached, p.unplanned = detachments{}, nil
 	p.updateLimits(head)
 	p.generation++
+	p.ResendAll()
 	if err := p.enqueueFromLog(head, func(types.SenderNonce) bool { return true }); err != nil {
 		return err
 	}

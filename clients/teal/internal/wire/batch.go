@@ -3,7 +3,6 @@ package wire
 import (
 	"io"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -13,17 +12,6 @@ const (
 	// batchPieceBytes bounds the buffer of a forwarding connection, however large its frames are.
 	batchPieceBytes = 256 * types.TransferSize
 )
-
-// WriteBatch writes the frame of a batch, and copies only its first transfers.
-func WriteBatch(writer io.Writer, batch *TransferBatch) error {
-	headSize := min(len(batch.Transfers), batchPieceBytes)
-	prefix, tail := ssz.Encode(&TransferBatch{batch.Slot, batch.Transfers[:headSize]}), batch.Transfers[headSize:]
-	_, err := writer.Write(NewFrameHead(KindTransferBatch, prefix, len(tail)))
-	if err == nil && len(tail) > 0 {
-		_, err = writer.Write(tail)
-	}
-	return err
-}
 
 // ReadBatch reads the payload of a TransferBatch frame and passes it to receive as the payloads of smaller
 // batches, each valid only during the call. The first piece takes the remainder of the size, so it is

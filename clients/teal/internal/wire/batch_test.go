@@ -9,7 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// FuzzBatchInPieces compares ReadBatch and WriteBatch with the codec.
+// FuzzBatchInPieces compares ReadBatch with the codec.
 func FuzzBatchInPieces(f *testing.F) {
 	f.Add([]byte{})
 	for _, size := range []int{0, types.TransferSize, batchPieceBytes, batchPieceBytes + 1, 2*batchPieceBytes + types.TransferSize} {
@@ -36,8 +36,7 @@ func FuzzBatchInPieces(f *testing.F) {
 			}
 			return
 		}
-		var frame bytes.Buffer
-		if err != nil || WriteBatch(&frame, &joined) != nil || !bytes.Equal(frame.Bytes(), NewFrame(KindTransferBatch, payload)) {
+		if err != nil || !bytes.Equal(ssz.Encode(&joined), payload) {
 			t.Errorf("error=%v, expected the pieces to encode to the original frame", err)
 		}
 	})
