@@ -32,7 +32,6 @@ var optInReproductions = []reproduction{
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
 	{"861", "unread_backlog", testUnreadBacklog},
-	{"981", "large_segments", newScenarioTest("scenarios/known-bugs/large-segments.yaml", "segments_per_slot")},
 	{"985", "no_inbound_proposer", newScenarioTest("scenarios/known-bugs/no-inbound-proposer.yaml", "finality_p99_seconds")},
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/signer/signertest"
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
@@ -30,4 +31,21 @@ func TestQuorumWithWrongClocksProposesAfterLongOutageWithoutASurvey(t *testing.T
 	h.scheduleProposal(616)
 	h.advanceTime(3 * testSlotMs)
 	knownbugs.ExpectFailure(t, h.core.GetStatus().Blocks.Count == 0, "problem=%q, expected a signed block", h.core.GetStatus().Problem)
+}
+
+// The rest of bug 1033: the initial segment leaves out a segment on which three signers have locked, and the others vote for it.
+func TestInitialSegmentThatBypassesALockKeepsItsSlot(t *testing.T) {
+	c := newCluster(t)
+	parent := c.signers[0].certified
+	last := c.buildBlock(parent, parent.Header.Position.GetSuccessor(), 0)
+	c.getCertificateDelayMs = func(signer int, block *signertest.Block) int64 {
+		if block == last && signer < 4 {
+			return 2000
+		}
+		return 0
+	}
+	c.publishBlock(last)
+	c.runUntil(c.getTimeMs(streamingSlot+1, -clusterStepMs))
+	knownbugs.ExpectFailure(t, len(c.finalized) == 0, "no block is finalized in slot %d, expected one", streamingSlot)
+	c.requireNextSlotIsFinal()
 }

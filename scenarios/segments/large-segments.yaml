@@ -1,5 +1,5 @@
-# Bug 981: at 14,000 transfers/s, one pause leaves a backlog that makes a segment large (SEGMENT-BULK-1).
-# Slots should have several segments again afterwards, as they had before, and do not.
+# Bug 981: at 14,000 transfers/s, one pause leaves a backlog of over 65,536 transfers (SEGMENT-BULK-1).
+# Slots must have several segments again afterwards, as they had before.
 network: {nodes: 3, validators: 60, members: 3, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, max_transfers_per_block: 250000}
 slots: 14
 load: {rate: 14000}
