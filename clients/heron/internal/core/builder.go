@@ -28,7 +28,8 @@ const unreservedTransfers = 256
 
 // Builder prepares and builds the blocks of the attached signers.
 type Builder struct {
-	core *Core
+	core    *Core
+	limiter buildLimiter
 
 	// mutex guards the fields below, and serializes previews and builds.
 	mutex sync.Mutex
@@ -46,6 +47,13 @@ type Builder struct {
 type sumRequest struct {
 	root        types.Root
 	isCertified bool
+}
+
+// recordImport follows each import (FORWARD-6).
+func (b *Builder) recordImport(block *types.Block) {
+	if c := b.core; block.Header.Position.IsInitial() && c.IsReady() {
+		b.limiter.recordImport(block, -float64(c.getTimeUntilSlot(block.Header.GetSlot()))/float64(c.Config.Slots(1)), c.Chain.GetBlockLimit())
+	}
 }
 
 // PrepareProposal does what a proposer's node does in the slot before its own. It returns the time until
@@ -170,7 +178,7 @@ func (b *Builder) publishPreview() {
 		return
 	}
 	elapsed := min(c.Config.Slots(1)-c.getTimeUntilSlot(b.slot), c.Config.Slots(1))
-	limit := min(int(time.Duration(c.Chain.GetBlockLimit())*elapsed/c.Config.Slots(1)), c.Pool.CountAvailable()) - prefix.CountTransfers()
+	limit := min(int(time.Duration(c.Chain.GetBlockLimit())*elapsed/c.Config.Slots(1)), c.Pool.CountAvailable(), b.limiter.getLimit()) - prefix.CountTransfers()
 	if limit < minPreviewParts*types.PartTransfers {
 		return
 	}
@@ -231,7 +239,7 @@ func (b *Builder) buildInitialBlock(slot, groupID uint64) *types.Block {
 		return c.Chain.Proposals.BuildBlock(parent, parentState, position, proposal)
 	}
 	prefix := pool.NewPrefix(parentState)
-	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= parentState.GetParameters().GetBlockLimit(c.Config) {
+	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= min(parentState.GetParameters().GetBlockLimit(c.Config), b.limiter.getLimit()) {
 		prefix = b.prefix.Rebase(parentState)
 	}
 	return b.buildWithTransfers(parent, parentState, position, proposal, prefix)
@@ -280,7 +288,7 @@ func (b *Builder) buildWithTransfers(
 ) *types.Block {
 	c := b.core
 	room := parentState.GetSchedule().GetTransferRoom(c.Config, position)
-	limit := room - prefix.CountTransfers()
+	limit := min(room, max(b.limiter.getLimit(), prefix.CountTransfers())) - prefix.CountTransfers()
 	if position.IsViewChange() {
 		limit = min(limit, wire.MaxPushedTransfers)
 	}

@@ -178,6 +178,7 @@ func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.
 		c.Sync.RecordImport(imported.Block.Root)
 		c.Gossip.Evidence.AddFromBlock(imported.Block)
 		c.Signers.queueOffer(imported)
+		c.Builder.recordImport(imported.Block)
 		c.Votes.queueImport(imported, previous, current)
 	}
 	if imported != nil || current.Head.Root != previous.Head.Root {

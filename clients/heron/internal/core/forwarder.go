@@ -59,6 +59,9 @@ type ForwardPlan struct {
 	routeInputs routeInputs
 	hasRoute    bool
 	lists       forwardLists
+	// previous indexes lists that began at previousReorgCount. A reorg empties it, since a receiver may have dropped the orphaned transfers.
+	previous           previousLists
+	previousReorgCount uint64
 	// batchAt and acceptedCount are the time and the pool's count of the latest batch.
 	batchAt       time.Duration
 	acceptedCount int64
@@ -78,6 +81,8 @@ type forwardLists struct {
 	// The standby targets get the first standbyCount transfers. backupCounts counts each sender's part of those.
 	standbyCount int
 	backupCounts map[uint64]int
+	// reorgCount is the chain's when the lists began.
+	reorgCount uint64
 }
 
 // releaseToStandby gives the standby targets all transfers.
@@ -92,51 +97,6 @@ func (l *forwardLists) releaseToStandby() {
 		}
 	}
 	l.standbyCount = len(l.transfers)
-}
-
-// Delivery is what one target gets for a slot, in order.
-type Delivery struct {
-	Slot                  uint64
-	IsBackup, IsStreaming bool
-	Transfers             []types.SignedTransfer
-	// ViewChangeRoot, unless zero, names a view change by the target's group. Nothing from before it counts as sent (SEGMENT-FORWARD-1, step 3).
-	ViewChangeRoot types.Root
-}
-
-// GetDelivery returns the delivery to one of the plan's targets.
-func (p *ForwardPlan) GetDelivery(target ForwardTarget) Delivery {
-	transfers := p.lists.transfers
-	if target.IsBackup {
-		transfers = p.lists.backupTransfers
-	} else if target.isStandby {
-		transfers = transfers[:p.lists.standbyCount]
-	}
-	return Delivery{p.Slot, target.IsBackup, p.IsStreaming, transfers, target.viewChangeRoot}
-}
-
-// DeliveryCursor sends each transfer once on one connection for each slot and view change. Its zero value has sent none.
-type DeliveryCursor struct {
-	slot           uint64
-	isBackup       bool
-	sentCount      int
-	viewChangeRoot types.Root
-}
-
-// TakeUnsent returns the part of delivery that the connection lacks, and counts it as sent.
-func (d *DeliveryCursor) TakeUnsent(c *Core, delivery Delivery) []types.SignedTransfer {
-	isNewViewChange := delivery.ViewChangeRoot != types.Root{} && delivery.ViewChangeRoot != d.viewChangeRoot
-	if delivery.Slot != d.slot || delivery.IsBackup != d.isBackup || isNewViewChange {
-		*d = DeliveryCursor{slot: delivery.Slot, isBackup: delivery.IsBackup, viewChangeRoot: delivery.ViewChangeRoot}
-	}
-	if d.sentCount >= len(delivery.Transfers) {
-		return nil
-	}
-	unsent, isFirst := delivery.Transfers[d.sentCount:], d.sentCount == 0
-	d.sentCount = len(delivery.Transfers)
-	if isFirst && delivery.IsStreaming { // A connection that opens late would get what the slot's segments have included.
-		return c.Pool.DropIncluded(unsent)
-	}
-	return unsent
 }
 
 // GetRedialDelay returns the time between two dials of a forwarding connection (SEGMENT-FORWARD-1, step 1).
@@ -162,7 +122,11 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	plan.Slot, plan.IsStreaming = c.Chain.GetCurrentSlot()+1, !isHeadFrozen && c.Chain.IsStreaming()
 	plan.Wait, plan.IsPaced = 0, false
 	if plan.Slot != previous.Slot {
-		plan.lists = forwardLists{}
+		plan.lists, plan.previous = forwardLists{reorgCount: view.ReorgCount}, previousLists{}
+	}
+	if plan.Slot == previous.Slot+1 {
+		plan.previous = previousLists{newListIndex(previous.lists.transfers), newListIndex(previous.lists.backupTransfers)}
+		plan.previousReorgCount = previous.lists.reorgCount
 	}
 	plan.routeInputs = routeInputs{
 		slot: plan.Slot, routeCount: c.Gossip.Routes.GetAcceptedCount(), head: view.Head.Root,
@@ -179,6 +143,9 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	}
 	if plan.IsStreaming {
 		c.planStandby(&plan)
+	}
+	if c.Chain.GetView().ReorgCount != plan.previousReorgCount { // The pool may have followed a later view.
+		plan.previous = previousLists{}
 	}
 	return plan
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,13 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
+
+func takeAllBatches(c *Core, cursor *DeliveryCursor, delivery Delivery) (transfers []types.SignedTransfer) {
+	for batch := cursor.TakeBatch(c, delivery); len(batch) > 0; batch = cursor.TakeBatch(c, delivery) {
+		transfers = append(transfers, batch...)
+	}
+	return transfers
+}
 
 func TestRedialDelayIsAtMostTwoIntervalsWhileStreaming(t *testing.T) {
 	s := newStreamTestWithInterval(t, 16, 200)
@@ -38,7 +46,7 @@ func TestOrphanedTransfersAreResentToABackup(t *testing.T) {
 		s.advanceClock(s.Chain.GetSegmentInterval())
 		plan = s.PlanForwarding(plan)
 		index := slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 4 })
-		return cursor.TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[index]))
+		return takeAllBatches(s.Core, &cursor, plan.GetDelivery(plan.Targets[index]))
 	}
 	takeUnsent()
 	fixture.ImportBlocks(t, s.Chain, s.network.ContinueSlot(s.first, inSegment...))
@@ -72,7 +80,7 @@ func TestQueuesAreResentOnceToTheProposerOfAViewChange(t *testing.T) {
 				var batches [6][]types.SignedTransfer
 				for _, target := range plan.Targets {
 					index := target.PublicKey[0]
-					batches[index] = cursors[index].TakeUnsent(s.Core, plan.GetDelivery(target))
+					batches[index] = takeAllBatches(s.Core, &cursors[index], plan.GetDelivery(target))
 				}
 				return slices.Concat(batches[2], batches[4])
 			}
@@ -92,4 +100,53 @@ func TestQueuesAreResentOnceToTheProposerOfAViewChange(t *testing.T) {
 			checkEqual(t, "transfers after the view's next segment", takeUnsent())
 		})
 	}
+}
+
+// FORWARD-3, steps 2 and 3. The connection is to slot 4's proposer, a backup and then the next proposer.
+func TestConnectionGetsSmallBatchesAndNoTransferForTwoSlotsInARow(t *testing.T) {
+	s := newStreamTest(t, 4096)
+	s.addRoutes()
+	transfers := s.network.MakeTransfers(1, nil, 600, 1)
+	s.submitTransfers(transfers...)
+	var plan ForwardPlan
+	var cursor DeliveryCursor
+	getDelivery := func() Delivery {
+		plan = s.PlanForwarding(plan)
+		return plan.GetDelivery(plan.Targets[slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 4 })])
+	}
+	delivery := getDelivery()
+	checkEqual(t, "first batch", cursor.TakeBatch(s.Core, delivery), transfers[:256]...)
+	s.advanceClock(s.Config.Slots(1))
+	checkEqual(t, "batch after its slot has started", cursor.TakeBatch(s.Core, delivery))
+	checkEqual(t, "transfers for slot 3", takeAllBatches(s.Core, &cursor, getDelivery()), transfers[256:]...)
+	checkEqual(t, "transfers on a new connection", takeAllBatches(s.Core, new(DeliveryCursor), getDelivery()), transfers...)
+	s.advanceClock(s.Config.Slots(1))
+	checkEqual(t, "transfers for slot 4", takeAllBatches(s.Core, &cursor, getDelivery()), transfers[:256]...)
+}
+
+// FORWARD-6.
+func TestBuildLimitFollowsTheLatenessOfInitialSegments(t *testing.T) {
+	s := newStreamTest(t, 8192)
+	s.submitTransfers(s.network.MakeTransfers(1, nil, 8192, 1)...)
+	foreign, head := s.network.MakeTransfers(2, nil, 6000, 1), s.first
+	var builtCounts []int
+	importAndBuild := func(age time.Duration, transfers ...types.SignedTransfer) {
+		head = s.network.ExtendChain(head, 1, true, transfers...)[0]
+		s.advanceClock(s.getTimeUntilSlot(head.Header.GetSlot()) + age)
+		fixture.ImportBlocks(t, s.Chain, head)
+		s.certifyBlock(head)
+		s.network.Clock.Elapsed += s.Config.Slots(1) // SEGMENT-SHARE-1 then leaves a quarter of the block limit to others.
+		built := s.Builder.buildSegment(s.Chain.GetView().Head, head.State, types.NewSegmentPosition(head.Header.GetSlot()+1, 1, 1))
+		builtCounts = append(builtCounts, len(built.Body.Transfers))
+	}
+	importAndBuild(9*time.Second, foreign[:1000]...)
+	importAndBuild(9*time.Second, foreign[1000:4000]...)
+	importAndBuild(12*time.Second+time.Second/2, foreign[4000:]...)
+	s.network.Clock.UnixMs -= 12_000
+	importAndBuild(4 * time.Second)
+	for range 3 {
+		importAndBuild(0)
+	}
+	checkEqual(t, "built counts", builtCounts, 6144, 2000, 1024, 1536, 3072, 6144, 6144)
+	checkEqual(t, "limit", []int{s.Builder.limiter.getLimit()}, math.MaxInt)
 }

@@ -215,7 +215,7 @@ func (n *simulatedNode) forwardTransfers() {
 	n.plan = n.PlanForwarding(n.plan)
 	for _, node := range n.plan.Targets {
 		cursor := n.cursors[node.PublicKey]
-		if unsent := cursor.TakeUnsent(n.Core, n.plan.GetDelivery(node)); len(unsent) > 0 {
+		if unsent := takeAllBatches(n.Core, &cursor, n.plan.GetDelivery(node)); len(unsent) > 0 {
 			n.Host.SendTransferBatch(n.findPeer(node.PublicKey), ssz.Marshal(&wire.TransferBatch{Slot: n.plan.Slot, Transfers: unsent}))
 		}
 		n.cursors[node.PublicKey] = cursor

@@ -412,7 +412,7 @@ func TestStreamingForwardsToTheCurrentProposerAndTheBackups(t *testing.T) {
 		var counts []int
 		for index, target := range plan.Targets {
 			checkEqual(t, "target", target.PublicKey[:1], byte(index+1))
-			counts = append(counts, len(cursors[index].TakeUnsent(s.Core, plan.GetDelivery(target))))
+			counts = append(counts, len(takeAllBatches(s.Core, &cursors[index], plan.GetDelivery(target))))
 		}
 		checkEqual(t, "transfer counts", counts, expectedCounts...)
 	}
@@ -445,7 +445,7 @@ func TestUncertifiedViewChangeTakesNoTransfersFromTheProposer(t *testing.T) {
 	fixture.ImportBlocks(t, s.Chain, viewChange)
 	countUnsent := func() int {
 		plan := s.PlanForwarding(ForwardPlan{})
-		return len(new(DeliveryCursor).TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[0])))
+		return len(takeAllBatches(s.Core, new(DeliveryCursor), plan.GetDelivery(plan.Targets[0])))
 	}
 	counts := []int{countUnsent(), int(s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)}
 	s.certifyBlock(viewChange)

@@ -2,7 +2,7 @@ package direct
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +12,9 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
+
+// maxUnsentBytes keeps the transfers that a slow connection cannot take out of its socket, where a new slot could not discard them (FORWARD-3, step 3).
+const maxUnsentBytes = 16 << 10
 
 // target keeps a forwarding connection to one node, and sends each transfer once on it for each slot and view change.
 type target struct {
@@ -68,23 +71,23 @@ func (t *target) connectAndSend(ctx context.Context) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, c.close)
 	// The kernel's retransmissions back off, so after a silent partition a new connection is sooner than this one.
-	if err := c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)); err != nil {
+	if err := errors.Join(c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)), c.socket.LimitUnsentBytes(maxUnsentBytes)); err != nil {
 		return err
 	}
 	go func() { cancel(c.readFrames(t.receivePart)) }()
 	var cursor core.DeliveryCursor
 	wake.RunOnSignals(ctx, func() time.Duration {
-		if request := t.partRequest.Swap(nil); request != nil {
-			c.Send(wire.NewFrame(wire.KindBuilderPartRequest, request))
-		}
-		t.mutex.Lock()
-		delivery := t.delivery
-		t.mutex.Unlock()
-		for transfers := range slices.Chunk(cursor.TakeUnsent(t.server.Core, delivery), wire.MaxBatchTransfers) {
-			if int64(delivery.Slot) < t.server.Core.Chain.GetClockSlot() || ctx.Err() != nil {
+		for ctx.Err() == nil {
+			if request := t.partRequest.Swap(nil); request != nil {
+				c.Send(wire.NewFrame(wire.KindBuilderPartRequest, request))
+			}
+			t.mutex.Lock()
+			delivery := t.delivery
+			t.mutex.Unlock()
+			batch := wire.TransferBatch{Slot: delivery.Slot, Transfers: cursor.TakeBatch(t.server.Core, delivery)}
+			if len(batch.Transfers) == 0 {
 				break
 			}
-			batch := wire.TransferBatch{Slot: delivery.Slot, Transfers: transfers}
 			if err := c.runWrite(func() error { return wire.WriteTransferBatch(c.stream, &batch) }); err != nil {
 				cancel(err)
 			}

@@ -123,10 +123,11 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 		p.backlog.followClock(p.chain.GetCurrentSlot(), p.queuedCount)
 		previousCount := p.queuedCount
 		isHeadFrozen, isHeadNew := p.chain.IsHeadFrozen(), true
+		followsHead := p.view != nil && !p.isHeadFrozen && !isHeadFrozen
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
 			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
 			var previous *state.State
-			if p.view != nil && !p.isHeadFrozen && !isHeadFrozen {
+			if followsHead {
 				previous = p.view.HeadState
 			}
 			p.view, p.isHeadFrozen = view, isHeadFrozen
@@ -140,8 +141,10 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
+		if followsHead {
+			p.backlog.recordHead(previousCount - p.queuedCount)
+		}
 		if isHeadNew {
-			p.backlog.recordHead(view, p.chain.GetBlockLimit(), previousCount-p.queuedCount)
 			p.detectOmission()
 		}
 		isContestChanged := p.followContestedHead(view)

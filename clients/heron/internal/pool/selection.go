@@ -137,7 +137,6 @@ func (p *Pool) SelectTransfers(selection Selection) (transfers []types.SignedTra
 	}
 	p.runLocked(func(*chain.View) {
 		runs := p.selectRuns(&selection)
-		p.limitOwnRuns(&selection, runs)
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
 		hashes = make([]ssz.Hash, 0, cap(transfers))
 		l := p.newLookup()

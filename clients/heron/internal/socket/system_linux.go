@@ -10,12 +10,21 @@ import (
 
 // setUserTimeout makes the kernel end a connection whose data stays unacknowledged.
 func setUserTimeout(connection *net.TCPConn, timeout time.Duration) error {
+	return setTCPOption(connection, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+// LimitUnsentBytes makes a write wait while the socket holds byteCount bytes that it has not sent.
+func (c *QueuedConn) LimitUnsentBytes(byteCount int) error {
+	return setTCPOption(c.tcp, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+func setTCPOption(connection *net.TCPConn, option, value int) error {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return err
 	}
 	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 	})
 	return errors.Join(controlErr, err)
 }

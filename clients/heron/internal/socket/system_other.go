@@ -18,3 +18,6 @@ func setUserTimeout(*net.TCPConn, time.Duration) error { return nil }
 
 // ReadRoundTrip has a result only on Linux.
 func (*QueuedConn) ReadRoundTrip() time.Duration { return 0 }
+
+// LimitUnsentBytes has an effect only on Linux.
+func (*QueuedConn) LimitUnsentBytes(int) error { return nil }
