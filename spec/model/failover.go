@@ -8,7 +8,7 @@ import (
 )
 
 // slotFault is what goes wrong in the first slot of a recovery, or 0. Earlier slots need no such list: the trees
-// have every proposal, and the histories every vote and lock, that any timeout, turn or deadline allows.
+// have every proposal, and the histories every vote and lock, that any timeout, poll or lock deadline allows.
 type slotFault int
 
 const (
@@ -59,7 +59,8 @@ func (r *recovery) proposeInFaultySlot(slot uint64, start recoveryStart) bool {
 	return true
 }
 
-// proposeViewChange follows step 1 of SEGMENT-VIEW-1. Voters accept its parent, since the nodes have converged.
+// proposeViewChange follows step 1 of SEGMENT-VIEW-1. The nodes have converged and no other segment of the
+// slot exists, so its poll withholds no vote. CheckPolls covers the contested case.
 func (r *recovery) proposeViewChange(slot uint64, lastVote protection.BlockID) bool {
 	t, parent := r.tree, r.view.certified
 	isEligible := parent != 0 && r.isAtMostChild(lastVote, parent)

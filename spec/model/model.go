@@ -5,6 +5,8 @@
 // voting rule (internal/signer/protection) allows. Byzantine groups vote for everything, with
 // commit. The adversary controls proposers, delivery and restarts. Signatures are assumed
 // unforgeable. A Mutation weakens one rule, to show that the check can fail and that the rule is needed.
+//
+// CheckPolls is a separate search of one slot, for the claim of spec/polls.md that the votes do not split.
 package model
 
 import (

@@ -70,6 +70,19 @@ const (
 	BackupRefusesAfterChild  Mutation = "backup_refuses_after_vote_for_child"
 )
 
+// The mutations of spec/polls.md.
+const (
+	NoPromise               Mutation = "no_promise"
+	SelectionNamesNoSegment Mutation = "selection_names_no_segment"
+	OldSelectionObeyed      Mutation = "old_selection_obeyed"
+	HighestViewSelected     Mutation = "highest_named_view_selected"
+	AnswerIgnoresLock       Mutation = "answer_ignores_lock"
+	ParentVoteIgnoresLock   Mutation = "vote_for_parent_ignores_lock"
+	LateVoteIgnoresPromise  Mutation = "late_vote_ignores_promise"
+	OrderIgnoresParent      Mutation = "order_of_attempts_ignores_parent"
+	PromiseOutlivesSlot     Mutation = "promise_outlives_its_slot"
+)
+
 // The mutations of the rules that release an early lock.
 const (
 	NoStrandedParent             Mutation = "stranded_certificate_does_not_choose_parent"
