@@ -44,6 +44,11 @@ func (b *bank) submitTransfers() {
 	}
 }
 
+func (b *bank) submitNewTransfer() {
+	b.signTransfer()
+	b.submitTransfers()
+}
+
 func (b *bank) signTransfer() {
 	w, origin := b.node.world, b.node.world.chain.Origin.State
 	transfer := builder.NewTransfer(uint64(b.node.index), w.random.Uint64N(uint64(len(origin.Accounts))), w.random.Uint64N(400))

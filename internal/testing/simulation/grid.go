@@ -106,6 +106,9 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 	if l == nil || w.violation != nil {
 		return
 	}
+	if frame.Kind == kindPushedBlock {
+		w.cutPush(n.owner, frame.Payload)
+	}
 	isForeign := w.peers[peer].Member != w.peers[n.index].Member
 	// A stream loses no single frame, so loss breaks the link with all its later frames.
 	if w.drawPercent(w.network.lossPercent / 3) {

@@ -14,6 +14,8 @@ type block struct {
 	header types.BlockHeader
 	root   types.Root
 	parent *block
+	// signedMs is the true time of its first signature.
+	signedMs int64
 }
 
 // descendsFrom is true for b itself.
@@ -51,12 +53,14 @@ type history struct {
 	provenHorizon types.Position
 	// finalized is the latest block that a node has reported as finalized.
 	finalized *block
+	// latest is the block that was signed last.
+	latest *block
 }
 
 func newHistory(origin consensus.Snapshot) history {
 	genesis := &block{Snapshot: origin, header: origin.Block.Header, root: origin.Block.Root()}
 	return history{
-		genesis: genesis, proven: genesis, finalized: genesis, blocks: map[types.Root]*block{genesis.root: genesis},
+		genesis: genesis, proven: genesis, finalized: genesis, latest: genesis, blocks: map[types.Root]*block{genesis.root: genesis},
 		bodies: map[types.Root]types.BlockBody{}, signedBlocks: map[groupPosition]types.Root{}, signedVotes: map[groupPosition]types.SignedVote{},
 		voters: signersByData{}, committers: signersByData{}, isValidFrame: map[string]bool{},
 	}
@@ -96,7 +100,8 @@ func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	if err != nil {
 		w.reportViolation("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.GetSlot(), err)
 	} else if h.blocks[root] == nil {
-		h.blocks[root] = &block{Snapshot: snapshot, header: header, root: root, parent: parent}
+		h.blocks[root] = &block{Snapshot: snapshot, header: header, root: root, parent: parent, signedMs: w.nowMs}
+		h.latest = h.blocks[root]
 		w.checkOneChain(header.Proposer, h.groups[header.Proposer].lastSigned, h.blocks[root])
 		h.groups[header.Proposer].lastSigned = h.blocks[root]
 	}

@@ -11,7 +11,7 @@ import (
 // The model links every two nodes, so it sends polls and answers on all links instead of along a path, and trusts them.
 
 func (m *model) relayPoll(poll *direct.Poll, isFromSigner bool) {
-	if m.state != Ready {
+	if m.state != Ready || m.defect == "relays no poll" {
 		return
 	}
 	for _, connection := range slices.Sorted(maps.Keys(m.signers)) {

@@ -27,6 +27,8 @@ type modelSegmentRequest struct {
 	// dueMs is wait_ms after a transfer became includable, or 0 before that.
 	dueMs        int64
 	isBuiltEmpty bool
+	// hadParent keeps the request open after finality has removed its parent, until it is replaced or times out.
+	hadParent bool
 }
 
 // sendSegmentStatus reports no importing_position, since an import takes no time.
@@ -40,8 +42,10 @@ func (m *model) sendSegmentStatus(connection int) {
 }
 
 func (m *model) openSegmentRequest(signer *modelSigner, request *types.SegmentRequest) {
+	// The model forwards nothing, so the later nodes never have the transfer that a backup waits for.
+	lacksTransfers := m.environment.Index >= groupCount && request.Position.GetView() > 0
 	signer.segmentRequest = &modelSegmentRequest{
-		SegmentRequest: request, deadlineMs: m.getMonotonicMs() + int64(request.TimeoutMs), isBuiltEmpty: m.random.IntN(100) < emptySegmentPercent,
+		SegmentRequest: request, deadlineMs: m.getMonotonicMs() + int64(request.TimeoutMs), isBuiltEmpty: m.random.IntN(100) < emptySegmentPercent || lacksTransfers,
 	}
 }
 
@@ -84,9 +88,13 @@ func (m *model) findCertificate(certified consensus.Snapshot) (types.Certificate
 // buildSegment is SEGMENT-BUILD-1.
 func (m *model) buildSegment(signer *modelSigner, request *modelSegmentRequest) (proposals []types.Proposal, isAnswered bool) {
 	parent, hasParent := m.store.FindBlock(request.ParentRoot)
-	if m.state != Ready || !hasParent || m.getMonotonicMs() >= request.deadlineMs {
+	if m.state != Ready || m.getMonotonicMs() >= request.deadlineMs {
 		return nil, true
 	}
+	if !hasParent {
+		return nil, !request.hadParent
+	}
+	request.hadParent = true
 	core, slot := &parent.State.Core, request.Position.GetSlot()
 	if core.Position.GetSlot() == slot && core.SlotSegmentCount >= core.GetSegmentLimit(m.store.Config) {
 		return nil, true

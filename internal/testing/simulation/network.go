@@ -1,6 +1,9 @@
 package simulation
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	minDelayMs     = 5
@@ -37,7 +40,7 @@ func (w *world) openLink(ends [2]*process, handleClose [2]func()) *link {
 }
 
 func (w *world) drawDelayMs() int64 {
-	return w.drawMs(minDelayMs, healthyDelayMs+w.network.extraDelayMs)
+	return w.drawMs(minDelayMs, cmp.Or(w.profile.maxDelayMs, healthyDelayMs)+w.network.extraDelayMs)
 }
 
 func (l *link) isPartitioned() bool { return l.ends[0].side != l.ends[1].side }

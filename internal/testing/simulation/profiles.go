@@ -12,7 +12,15 @@ type profile struct {
 	addFaults func(*world)
 	topology  topology
 	versions  versions
+	// maxDelayMs, unless it is 0, replaces healthyDelayMs.
+	maxDelayMs int64
 }
+
+// backupsProfile has the seeds from firstBackupsSeed on, since a twelfth profile would share a factor with the
+// period of the topologies. Its delays let a cut push, a poll and a view change fit into one slot.
+var backupsProfile = profile{name: "backups", addFaults: (*world).planBackups, versions: version3, maxDelayMs: 50}
+
+const firstBackupsSeed = 1_000_000_002
 
 // profiles is indexed by the seed's remainder.
 var profiles = []profile{

@@ -15,6 +15,7 @@ const (
 	// SeedVariable is the first seed. If it is set alone, only that seed runs.
 	SeedVariable = "PUDDLEWICK_SIMULATION_SEED"
 	// SeedCountVariable is the number of consecutive seeds. The default is one for each profile.
+	// Without SeedVariable, one seed of the profile "backups" follows for every 11.
 	SeedCountVariable = "PUDDLEWICK_SIMULATION_SEEDS"
 	// TraceVariable, if not empty, prints every fault, message and state change.
 	TraceVariable = "PUDDLEWICK_SIMULATION_TRACE"
@@ -35,13 +36,15 @@ type Options struct {
 
 // Result describes a run that had no violation.
 type Result struct {
-	// Profile names the family of fault schedules, which is chosen by the seed modulo 11.
+	// Profile names the family of fault schedules, which is chosen by the seed modulo 11, or is "backups".
 	Profile string
 	// SlotCount is the length of the run, and RecoverySlots the time from the last fault to new finality.
 	SlotCount, RecoverySlots  int
 	BlockCount, TransferCount int
 	// LaterSegmentCount counts the finalized segments that are not initial, and ViewChangeCount the view changes among them.
 	LaterSegmentCount, ViewChangeCount int
+	// CutPushCount counts the pushes during which the builder was cut off.
+	CutPushCount int
 	// SetNumber and Version are those of the last finalized block.
 	SetNumber, Version uint64
 	// Digest covers the whole trace without the nodes' logs. A deterministic node gives the same one for a seed.
@@ -70,7 +73,11 @@ func Test(t *testing.T, options Options) {
 		seedCount = 1
 	}
 	firstSeed, seedCount := readVariable(t, SeedVariable, 0), readVariable(t, SeedCountVariable, seedCount)
-	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+	seeds := listSeeds(firstSeed, seedCount)
+	if os.Getenv(SeedVariable) == "" {
+		seeds = append(seeds, listSeeds(firstBackupsSeed, max(seedCount/uint64(len(profiles)), 1))...)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			options := options
@@ -84,6 +91,13 @@ func Test(t *testing.T, options Options) {
 			t.Logf("%+v", result)
 		})
 	}
+}
+
+func listSeeds(firstSeed, seedCount uint64) (seeds []uint64) {
+	for offset := range seedCount {
+		seeds = append(seeds, firstSeed+offset)
+	}
+	return seeds
 }
 
 func readVariable(t *testing.T, name string, defaultValue uint64) uint64 {

@@ -101,11 +101,12 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 		{"forwards unverified certificates", "network", "GRID-VERIFY-1"},
 		{"bans a link for a valid certificate", "network", "GRID-BAN-1"},
 		{"needs a recent block", "crashes", "LIVENESS"},
+		{"relays no poll", "backups", "SEGMENT-VIEW-1"},
 	} {
 		t.Run(string(testCase.defect), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(maxSeedCount * len(profiles)) {
-				if profiles[seed%uint64(len(profiles))].name != testCase.profile {
+			for _, seed := range slices.Concat(listSeeds(0, uint64(maxSeedCount*len(profiles))), listSeeds(firstBackupsSeed, maxSeedCount)) {
+				if selectProfile(seed).name != testCase.profile {
 					continue
 				}
 				if _, err := Run(seed, getModelOptions(testCase.defect)); err != nil {

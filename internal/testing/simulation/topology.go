@@ -51,6 +51,9 @@ const upgradeEpoch = 2
 // selectProfile fills in what the seed's profile leaves open. The three periods have no common factor, so every combination occurs.
 func selectProfile(seed uint64) profile {
 	selected := profiles[seed%uint64(len(profiles))]
+	if seed >= firstBackupsSeed {
+		selected = backupsProfile
+	}
 	if selected.topology == "" {
 		selected.topology = [...]topology{realTopology, realTopology, developmentTopology}[seed%3]
 	}

@@ -42,6 +42,8 @@ type world struct {
 	history history
 	banks   []*bank
 	plan    plan
+	// proposerLoss is nil except in a slot that loses its proposer.
+	proposerLoss *proposerLoss
 
 	digest     hash.Hash64
 	result     Result
