@@ -84,8 +84,9 @@ func (m *model) markSynced() {
 
 func (m *model) returnToSyncing() { m.state, m.firstStatusMs = Syncing, 0 }
 
+// checkLivePeers would also notice a pause, by the age of the statuses, and so hide the defect that ignores one.
 func (m *model) checkLivePeers() {
-	if m.state == Ready && !slices.ContainsFunc(m.peers[:], m.isCurrent) && m.defect != "stays ready without peers" {
+	if m.state == Ready && !slices.ContainsFunc(m.peers[:], m.isCurrent) && m.defect != "stays ready without peers" && m.defect != "ignores pauses" {
 		m.returnToSyncing()
 	}
 }
