@@ -78,7 +78,7 @@ In a trace of 600 nodes, 82% of the slowest 1% came through five banks whose nod
 | It moves if that node's proofs lead by 150 ms in the median of seven, and does not return until the first is level | A proof is timed, because an event could be false. The time between moves doubles, since the bank's own load may be what slows a node |
 | It moves at once if its node lacks, after 0.55 s, a segment that the second has proved | That is evidence that the network is not at fault, so it needs no overdue result. A paused node then costs at most 0.8 s in the test |
 
-All of this stops in a backlog or a backoff. It costs one event stream, and one proof for each segment, whose signature is verified once for both nodes.
+All of this stops in a backlog or a backoff. It costs one event stream, and one proof for each segment, whose signature is verified once for both nodes. [hedging.md](hedging.md) continues from here, and replaces the limit of 40 ms.
 
 ## On real nodes
 
