@@ -257,6 +257,16 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 	c.socket.SetAcknowledgementTimeout(timeout)
 }
 
+// LimitUnsentBytes makes the kernel take new data only while it has less than byteCount bytes to send.
+func (c *Conn) LimitUnsentBytes(byteCount int) { c.socket.LimitUnsentBytes(byteCount) }
+
+// WaitUntilWritable returns once the kernel would take data or the connection has failed. Call it only while no frame is queued.
+func (c *Conn) WaitUntilWritable() {
+	if c.socket.WaitUntilWritable(writeTimeout) != nil {
+		c.Close()
+	}
+}
+
 // ReadRoundTrip returns TCP's shortest recent round trip, or 0 if the kernel reports none.
 func (c *Conn) ReadRoundTrip() time.Duration { return c.socket.ReadRoundTrip() }
 

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,13 +13,18 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// queueLength frames wait for one connection. They share their memory with the outbox of this slot or the one before.
-const queueLength = 32
+const (
+	// queueLength batches wait for one connection. Most share their memory with the outbox of this slot or the one before.
+	queueLength = 32
+	// A batch is begun only while the kernel has less than maxUnsentBytes to send, because it cannot be discarded there (FORWARD-3).
+	maxUnsentBytes = 16 << 10
+)
 
 // Dialer opens forwarding connections on the direct port.
 type Dialer struct {
-	Endpoint *direct.Endpoint
-	Logger   *slog.Logger
+	Endpoint     *direct.Endpoint
+	Logger       *slog.Logger
+	GetClockSlot func() int64
 	// AcknowledgementTimeout fails a connection in a silent partition. TCP's backoff would outlast the partition by up to its length.
 	AcknowledgementTimeout time.Duration
 	// Signal is the forwarder's.
@@ -30,21 +36,58 @@ type Dialer struct {
 type connection struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
-	frames       chan wire.Frame
+	batches      chan *types.TransferBatch
+	partRequests chan *types.PartSet
 	isBacklogged atomic.Bool
+
+	// mutex guards begunCount, which is for begunSlot.
+	mutex      sync.Mutex
+	begunSlot  uint64
+	begunCount int
 }
 
-func (c *connection) TrySend(frame wire.Frame) bool {
+func newConnection(ctx context.Context) *connection {
+	opened := &connection{batches: make(chan *types.TransferBatch, queueLength), partRequests: make(chan *types.PartSet, queueLength)}
+	opened.ctx, opened.cancel = context.WithCancel(ctx)
+	return opened
+}
+
+func (c *connection) TrySendBatch(batch *types.TransferBatch) bool {
 	// The flag is set first, or the queue could drain between a refusal and the flag.
-	if len(c.frames) >= queueLength-1 {
+	if len(c.batches) >= queueLength-1 {
 		c.isBacklogged.Store(true)
 	}
 	select {
-	case c.frames <- frame:
+	case c.batches <- batch:
 		return true
 	default:
 		return false
 	}
+}
+
+func (c *connection) RequestParts(missing *types.PartSet) {
+	select {
+	case c.partRequests <- missing:
+	default:
+	}
+}
+
+func (c *connection) CountBegunBatches(slot uint64) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.begunSlot != slot {
+		return 0
+	}
+	return c.begunCount
+}
+
+func (c *connection) noteBegunBatch(slot uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.begunSlot != slot {
+		c.begunSlot, c.begunCount = slot, 0
+	}
+	c.begunCount++
 }
 
 func (c *connection) IsClosed() bool { return c.ctx.Err() != nil }
@@ -53,8 +96,7 @@ func (c *connection) Close() { c.cancel() }
 
 // Dial starts to connect to a node.
 func (d *Dialer) Dial(ctx context.Context, node types.RouteNode) Connection {
-	opened := &connection{frames: make(chan wire.Frame, queueLength)}
-	opened.ctx, opened.cancel = context.WithCancel(ctx)
+	opened := newConnection(ctx)
 	go func() {
 		err := d.runConnection(opened, &node)
 		d.Logger.Debug("a forwarding connection ended", "node", node.PublicKey, "error", err)
@@ -73,6 +115,7 @@ func (d *Dialer) runConnection(current *connection, node *types.RouteNode) error
 	}
 	context.AfterFunc(current.ctx, dialled.Close)
 	dialled.SetAcknowledgementTimeout(d.AcknowledgementTimeout)
+	dialled.LimitUnsentBytes(maxUnsentBytes)
 	go d.writeFrames(current, dialled)
 	for {
 		_, payload, err := dialled.Read(func(kind uint8) bool { return kind == direct.KindPart })
@@ -87,15 +130,34 @@ func (d *Dialer) runConnection(current *connection, node *types.RouteNode) error
 	}
 }
 
-func (d *Dialer) writeFrames(current *connection, dialled *direct.Conn) {
+// frameWriter is a direct.Conn.
+type frameWriter interface {
+	SendAndWait(frame wire.Frame)
+	WaitUntilWritable()
+}
+
+func (d *Dialer) writeFrames(current *connection, dialled frameWriter) {
+	var payload []byte
 	for {
+		batches := current.batches
+		if len(current.partRequests) > 0 {
+			batches = nil
+		}
 		select {
 		case <-current.ctx.Done():
 			return
-		case frame := <-current.frames:
-			dialled.SendAndWait(frame)
+		case missing := <-current.partRequests:
+			dialled.SendAndWait(wire.NewFrame(direct.KindPartRequest, missing))
+		case batch := <-batches:
+			dialled.WaitUntilWritable()
+			if int64(batch.Slot) > d.GetClockSlot() {
+				current.noteBegunBatch(batch.Slot)
+				payload = batch.AppendTo(payload[:0])
+				dialled.SendAndWait(wire.Frame{Kind: direct.KindTransferBatch, Payload: payload})
+			}
 		}
-		if current.isBacklogged.CompareAndSwap(true, false) {
+		// The forwarder then refills half of the queue in one step.
+		if len(current.batches) <= queueLength/2 && current.isBacklogged.CompareAndSwap(true, false) {
 			d.Signal.Notify()
 		}
 	}

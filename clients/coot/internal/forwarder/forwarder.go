@@ -9,13 +9,11 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
-	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
@@ -28,8 +26,13 @@ const (
 
 // Connection is a forwarding connection that is being dialled, is open or has failed. No method blocks.
 type Connection interface {
-	// TrySend reports whether the frame was queued. After a refusal, the connection notifies the forwarder's signal once it has room.
-	TrySend(frame wire.Frame) bool
+	// TrySendBatch reports whether the batch was queued, and retains it. After a refusal, the connection notifies the forwarder's signal
+	// once it has room. It discards a batch whose slot starts before it has begun to write it.
+	TrySendBatch(batch *types.TransferBatch) bool
+	// CountBegunBatches returns how many of the queued batches for a slot it has begun to write. Those are the first ones.
+	CountBegunBatches(slot uint64) int
+	// RequestParts goes before the queued batches. It drops the request if too many are waiting.
+	RequestParts(missing *types.PartSet)
 	IsClosed() bool
 	Close()
 }
@@ -55,9 +58,10 @@ type Forwarder struct {
 	acceptedAt  atomic.Int64
 	outboxBytes atomic.Int64
 
-	// These belong to Step. outbox has the batches for window.Slot.
+	// These belong to Step. outbox has the transfers for window.Slot, and was last filled at the head filledHeadRoot.
 	window                                          pool.ForwardingWindow
 	outbox                                          outbox
+	filledHeadRoot                                  types.Root
 	nextFlushAt, nextDeferredAt, nextRouteRequestAt time.Duration
 	// inputs and routes are those of the last update of targets, which is repeated from nextDialAt on.
 	inputs     targetInputs
@@ -84,14 +88,10 @@ type target struct {
 	openedAt time.Duration
 	// lastSlot is the latest slot for which the connection is needed.
 	lastSlot uint64
-	// sentCount frames of the outbox of sentSlot have been queued, in a backup's form if isBackup. These belong to Step.
-	sentSlot  uint64
-	sentCount int
-	isBackup  bool
-	// isResendDue is set once for the view of resendPosition. resendFrames then replace the first sentCount frames. These belong to Step too.
+	// These belong to Step. isResendDue is set once for the view of resendPosition.
+	delivery       delivery
 	resendPosition types.Position
 	isResendDue    bool
-	resendFrames   []wire.Frame
 }
 
 // New returns a forwarder without connections.
@@ -110,7 +110,7 @@ func (f *Forwarder) NoteAcceptance() {
 // GetUsage reports the outbox.
 func (f *Forwarder) GetUsage() limits.Usage {
 	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()),
-		LimitBytes: 4 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
+		LimitBytes: 4 * max(maxBatchLength, f.options.Chain.GetBlockLimit()) * (types.SignedTransferBytes + 12)}
 }
 
 // Step sends what is due, and returns the time after which to call it again.
@@ -149,58 +149,46 @@ func (f *Forwarder) Step() time.Duration {
 	isUrgent := offset >= f.config.GetDuration(timing.ForwardingLateOffset)
 	switch {
 	case len(receivers) == 0:
-	case window != f.window || isUrgent && elapsed >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount:
-		f.fillOutbox(window, f.options.Pool.TakeUnsent(window), f.config.GetSegmentDuration(timing.ForwardingInterval))
+	// A new head can raise the limit of a backlog.
+	case window != f.window || f.options.Chain.GetView().Head.Root != f.filledHeadRoot,
+		isUrgent && elapsed >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount:
+		f.fillOutbox(window, f.config.GetSegmentDuration(timing.ForwardingInterval))
 	case isUrgent:
 		wait = min(wait, f.nextFlushAt-elapsed)
 	}
 	for _, receiver := range receivers {
-		f.sendOutbox(receiver, window.Slot, len(f.outbox.frames), false)
+		f.sendOutbox(receiver, window.Slot, f.outbox.length, false)
 	}
 	return wait
 }
 
-// fillOutbox delays the next flush by interval, if there are any transfers.
-func (f *Forwarder) fillOutbox(window pool.ForwardingWindow, transfers []types.SignedTransfer, interval time.Duration) {
-	f.window = window
-	if len(transfers) > 0 {
-		f.outbox.addTransfers(window.Slot, transfers)
-		f.outboxBytes.Store(int64(f.outbox.byteCount))
+// fillOutbox adds what the pool has not forwarded for the window. If that is any, it delays the next flush by interval.
+func (f *Forwarder) fillOutbox(window pool.ForwardingWindow, interval time.Duration) {
+	f.window, f.filledHeadRoot = window, f.options.Chain.GetView().Head.Root
+	unsent := f.options.Pool.TakeUnsent(window, f.outbox.length)
+	if len(unsent.Transfers) > 0 {
+		f.outbox.addTransfers(unsent.Transfers, unsent.PreviousIndices)
 		f.nextFlushAt = f.options.Clock.Elapsed() + interval
 	}
+	f.outboxBytes.Store(int64(f.outbox.countBytes()))
 }
 
-// sendOutbox sends what the connection lacks of the first frameCount frames.
-func (f *Forwarder) sendOutbox(t *target, slot uint64, frameCount int, isBackup bool) {
-	batches := &f.outbox
-	if t.sentSlot != slot {
-		t.resendFrames = nil
+// sendOutbox sends what the connection lacks of the first endIndex transfers.
+func (f *Forwarder) sendOutbox(t *target, slot uint64, endIndex int, isBackup bool) {
+	current := &t.delivery
+	if current.slot != slot {
+		current.startSlot(slot, t.Connection)
 	}
-	// A backup that becomes a proposer lacks what its form of the batches left out.
-	if t.sentSlot != slot || t.isBackup && !isBackup && batches.isReduced {
-		t.sentCount = 0
+	current.isSent = append(current.isSent, make([]bool, max(0, f.outbox.length-len(current.isSent)))...)
+	if current.isBackup && !isBackup {
+		current.nextIndex = 0 // A backup that becomes a proposer lacks the excess.
 	}
-	t.sentSlot, t.isBackup = slot, isBackup
-	frames := batches.frames
-	if isBackup {
-		frames = batches.listBackupFrames()
-	}
+	current.isBackup = isBackup
 	if t.isResendDue {
-		t.isResendDue, t.resendFrames, t.sentCount = false, f.buildResendFrames(slot, frames[:frameCount]), frameCount
+		t.isResendDue = false
+		f.resetDelivery(current)
 	}
-	for ; len(t.resendFrames) > 0; t.resendFrames = t.resendFrames[1:] {
-		if !t.TrySend(t.resendFrames[0]) {
-			return
-		}
-	}
-	t.resendFrames = nil
-	for t.sentCount < frameCount {
-		frame, mergedCount := mergeFrames(frames[t.sentCount:frameCount])
-		if frame.Payload != nil && !t.TrySend(frame) {
-			return
-		}
-		t.sentCount += mergedCount
-	}
+	current.sendDue(&f.outbox, endIndex, t.Connection)
 }
 
 // listReceivers returns the connections to the next proposer's nodes, and asks a peer for the route if there is none.
@@ -293,7 +281,7 @@ func (f *Forwarder) RequestParts(builder types.RouteNode, slot uint64, missing *
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	lastSlot := max(slot, f.config.GetNonNegativeSlot(f.options.Clock.Now()))
-	f.openTarget(builder, lastSlot, f.config.GetDuration(timing.ForwardingRedial)).TrySend(wire.NewFrame(direct.KindPartRequest, missing))
+	f.openTarget(builder, lastSlot, f.config.GetDuration(timing.ForwardingRedial)).RequestParts(missing)
 }
 
 // CloseConnections closes the connections to the keys that match.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -181,9 +182,17 @@ func (forwardingConnection) IsClosed() bool { return false }
 
 func (forwardingConnection) Close() {}
 
-func (c forwardingConnection) TrySend(frame wire.Frame) bool {
-	c.host.SendTransferBatch(c.peer, frame.Payload)
+func (c forwardingConnection) TrySendBatch(batch *types.TransferBatch) bool {
+	c.host.SendTransferBatch(c.peer, batch.Encode())
 	return true
+}
+
+// CountBegunBatches counts all, because TrySendBatch writes at once.
+func (forwardingConnection) CountBegunBatches(uint64) int { return math.MaxInt }
+
+// RequestParts is never needed, because the simulation's proposals have all their parts.
+func (c forwardingConnection) RequestParts(*types.PartSet) {
+	c.host.Fail(errors.New("unexpected request for parts"))
 }
 
 type signerConnection struct {

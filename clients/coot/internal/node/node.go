@@ -207,7 +207,7 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 	n.links = links.New(n.identity, endpoint, book, linkHandler{parts, n.peers}, n.linkSignal)
 	n.direct = direct.NewServer(endpoint, book, n)
 	n.dialer = &forwarder.Dialer{
-		Endpoint: endpoint, Logger: n.logger, Signal: parts.forwardSignal, HandlePart: parts.signers.HandlePart,
+		Endpoint: endpoint, Logger: n.logger, GetClockSlot: parts.getClockSlot, Signal: parts.forwardSignal, HandlePart: parts.signers.HandlePart,
 		AcknowledgementTimeout: max(parts.network.GetDuration(timing.ForwardingAcknowledgementTimeout), 3*time.Second),
 	}
 	n.api = api.NewServer(api.Options{

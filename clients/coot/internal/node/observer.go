@@ -14,6 +14,9 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	if block := update.Imported; block != nil {
 		if block.Header.Position.IsInitial() {
 			n.pushes.noteInitialImport(block.Root, n.clock.Elapsed())
+			if n.IsReady() {
+				n.updateBuildLimit(block)
+			}
 		}
 		n.pool.NoteImport(block, update.ImportedState)
 		n.noteSegment(update)

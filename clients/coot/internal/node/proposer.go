@@ -31,6 +31,7 @@ type proposer struct {
 	recollected recollection
 	// headChangedAt is a monotonic time.
 	headChangedAt atomic.Int64
+	buildLimit    buildLimit
 
 	// mutex guards previews, and is taken before the pool's locks.
 	mutex    sync.Mutex
@@ -166,6 +167,7 @@ func (p *proposer) selectPreview(head *state.State, slot uint64, offset, nextOff
 	}
 	// Late transfers still get their share of the block.
 	limit := int(float64(n.network.GetBlockLimit(&head.StateCore)) * offset.Seconds() / n.network.GetDuration(timing.Slot).Seconds())
+	limit = min(limit, p.buildLimit.getTransferCount())
 	selectedCount := previews.selection.Count
 	if offset < previews.nextOffset || previews.nextSequence >= gossip.MaxPreviewsPerSlot ||
 		min(limit, n.pool.CountSelectable())-selectedCount < minTransferCount {
@@ -255,7 +257,8 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 	if p.previews.slot == plan.Position.GetSlot() && plan.Position.IsInitial() {
 		selection, p.previews.nextOffset = &p.previews.selection, clock.Never
 	}
-	limit := plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position)
+	maxCount := p.buildLimit.getTransferCount()
+	limit := min(maxCount, plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position))
 	if plan.Position.IsViewChange() {
 		limit = min(limit, gossip.MaxPushedTransfers) // A view change must be pushed (SEGMENT-BUILD-1).
 	}
@@ -265,7 +268,7 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 		limit = min(limit, selection.Count+pool.MinOverloadedLength)
 	}
 	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), limit, n.faults.IsCensored)
-	return append(slices.Clip(selection.Batches), rest)
+	return append(truncateBatches(selection.Batches, maxCount), rest)
 }
 
 // waitForBuildParent waits for the blocks that were about to arrive when it was called: building beside one would orphan it (FC-BUILD-4).

@@ -44,15 +44,27 @@ func (c *steppingClock) advanceTime(duration time.Duration) { c.Set(c.Now().Add(
 
 // frameLog is a signer's or a forwarding connection that keeps what it is sent.
 type frameLog struct {
-	frames   []wire.Frame
-	isClosed bool
+	frames     []wire.Frame
+	isClosed   bool
+	batchSlots []uint64
+	// discardedCount of the latest batches were queued, but never written.
+	discardedCount int
 }
 
 func (l *frameLog) Send(frames ...wire.Frame) { l.frames = append(l.frames, frames...) }
 
-func (l *frameLog) TrySend(frame wire.Frame) bool {
-	l.Send(frame)
+func (l *frameLog) TrySendBatch(batch *types.TransferBatch) bool {
+	l.Send(wire.Frame{Kind: direct.KindTransferBatch, Payload: batch.Encode()})
+	l.batchSlots = append(l.batchSlots, batch.Slot)
 	return true
+}
+
+func (l *frameLog) CountBegunBatches(slot uint64) int {
+	return len(slices.DeleteFunc(slices.Clone(l.batchSlots), func(other uint64) bool { return other != slot })) - l.discardedCount
+}
+
+func (l *frameLog) RequestParts(missing *types.PartSet) {
+	l.Send(wire.NewFrame(direct.KindPartRequest, missing))
 }
 
 func (*frameLog) CloseWithGoodbye(*types.Goodbye) {}

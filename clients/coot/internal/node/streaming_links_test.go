@@ -255,7 +255,7 @@ func TestStreamingNodeForwardsAtOnceToProposersAndBackups(t *testing.T) {
 	f.expectForwarded("25 ms into the last interval", logs, [5]int{1, 1, 0, 0, 0})
 	f.importInitial(f.Genesis, 1, transfers[:1000]...)
 	f.clock.Set(f.GetSlotStart(2))
-	f.expectForwarded("next slot", logs, [5]int{0, 102, 102, 102, 102})
+	f.expectForwarded("next slot", logs, [5]int{0, 0, 78, 78, 102})
 }
 
 func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
@@ -294,10 +294,10 @@ func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 	f.submitTransfers(signTransfers(f.NewSender(2), 1))
 	f.expectForwarded("both proposers", logs, [5]int{3, 3, 3, 3, 0})
 	f.clock.Set(f.GetSlotStart(2))
-	f.expectForwarded("uncertified", logs, [5]int{0, 3, 3, 3, 3})
+	f.expectForwarded("uncertified", logs, [5]int{0, 2, 2, 2, 3})
 	f.deliverCertificate(f.CertifyBlock(viewChange))
 	f.clock.Set(f.GetSlotStart(3))
-	f.expectForwarded("certified", logs, [5]int{0, 0, 1, 1, 1})
+	f.expectForwarded("certified", logs, [5]int{0, 0, 1, 1, 0})
 }
 
 func TestViewChangeProposerGetsTheQueuesAgainOnce(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// minVerificationBatch candidates are verified together, unless a block is built first. Nodes forward a few
-	// transfers at a time, and a signature in a batch of two costs several times one in a batch of this size.
-	minVerificationBatch = 256
+	// minVerificationBatch candidates are verified together, unless a block is built first. Nodes forward at most
+	// 256 transfers at a time, and a signature in such a batch costs about half as much again as one in a batch of this size.
+	minVerificationBatch = 1024
 	// A batch is processed in parts of at most maxPartLength transfers. Forwarded parts of minSerialPartLength
 	// or more run one at a time, so that their working memory does not grow with the number of forwarding nodes.
 	maxPartLength       = 2048
@@ -158,7 +158,7 @@ func (p *Pool) mergeCandidates(sender uint64, verified []*submission) {
 		if existing := merged.findHash(nonce, current.Hash); existing != nil {
 			existing.targetSlot = max(existing.targetSlot, current.origin.slot)
 		} else if *current.checkedKey == list.key && nonce >= account.Nonce && len(merged.items)-merged.findNonce(nonce) < maxCompetingCandidates {
-			merged.items = append(merged.items, item{current.Signed, current.Hash, current.origin.slot})
+			merged.items = append(merged.items, item{current.Signed, current.Hash, forwardingMark{targetSlot: current.origin.slot}})
 		}
 	}
 	p.candidates.setItems(sender, list, append(merged.items, later...))

@@ -22,6 +22,17 @@ type ForwardingWindow struct {
 	IsHalted bool
 }
 
+// NoIndex is the previous index of a transfer that was not forwarded for the slot before.
+const NoIndex = -1
+
+// Unsent is a result of TakeUnsent.
+type Unsent struct {
+	Transfers []types.SignedTransfer
+	// PreviousIndices has the index that each transfer got for the slot before, or NoIndex. It is nil on a halted node.
+	PreviousIndices []int32
+	firstIndex      int
+}
+
 // forwardingPass tracks which queued transfers have been sent for the current slot.
 type forwardingPass struct {
 	slot uint64
@@ -83,14 +94,14 @@ func (p *Pool) advancePass(window ForwardingWindow) {
 	pass.slot, pass.firstSlot, pass.acceptedCount = window.Slot, firstSlot, 0
 }
 
-// TakeUnsent returns the queued transfers to forward now, and notes them as sent (FORWARD-3).
-func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
+// TakeUnsent returns the queued transfers to forward now, and notes them as sent (FORWARD-3). They get the indices from firstIndex on.
+func (p *Pool) TakeUnsent(window ForwardingWindow, firstIndex int) Unsent {
 	defer p.lockAndFollowHead()()
 	p.advancePass(window)
 	if window.IsHalted {
-		return p.takeLogPage()
+		return Unsent{Transfers: p.takeLogPage()}
 	}
-	limit, _ := p.getBacklogLimit()
+	limit := p.getBacklogLimit()
 	reserved := limit / 4
 	if window.IsLate {
 		reserved = limit / 32
@@ -99,15 +110,17 @@ func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
 		// If the awaited block does not come, its transfers need this room, or the proposer would have only nonce gaps.
 		limit -= p.forwarding.previousSentCount
 	}
-	transfers := p.appendUnsent(nil, limit-reserved, limit)
-	return p.appendUnsent(transfers, limit, bulkQueueLength)
+	taken := Unsent{firstIndex: firstIndex}
+	p.appendUnsent(&taken, limit-reserved, limit)
+	p.appendUnsent(&taken, limit, bulkQueueLength)
+	return taken
 }
 
 // appendUnsent takes transfers until the slot has totalLimit, or each sender has senderLimit.
-func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, senderLimit int) []types.SignedTransfer {
+func (p *Pool) appendUnsent(taken *Unsent, totalLimit, senderLimit int) {
 	pass := &p.forwarding
 	if pass.sentCount >= totalLimit {
-		return transfers
+		return
 	}
 	chains := make(memberChains, len(p.view.HeadState.Members))
 	var items []*item
@@ -135,17 +148,20 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 		chains.addChain(queue.member, items[start:])
 	}
 	selected := chains.selectFairly(pass.slot, totalLimit-pass.sentCount)
-	transfers = slices.Grow(transfers, len(selected))
+	taken.Transfers, taken.PreviousIndices = slices.Grow(taken.Transfers, len(selected)), slices.Grow(taken.PreviousIndices, len(selected))
 	for _, current := range selected {
-		current.targetSlot = pass.slot
+		previousIndex := int32(NoIndex)
+		if current.targetSlot > 0 && current.targetSlot+1 == pass.slot {
+			previousIndex = current.sentIndex
+		}
+		current.forwardingMark = forwardingMark{pass.slot, int32(taken.firstIndex + len(taken.Transfers))}
 		pass.sentCounts[current.Transfer.GetSender()]++
-		transfers = append(transfers, current.SignedTransfer)
+		taken.Transfers, taken.PreviousIndices = append(taken.Transfers, current.SignedTransfer), append(taken.PreviousIndices, previousIndex)
 	}
 	pass.sentCount += len(selected)
 	if len(selected) == len(items) && !isTruncated {
 		pass.unsent = map[uint64]uint64{}
 	}
-	return transfers
 }
 
 // takeLogPage returns the log's next block's worth once in a slot, and wraps around. The head of a halted node does not

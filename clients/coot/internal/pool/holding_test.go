@@ -55,7 +55,7 @@ func TestEverySenderIsServedUnderABacklog(t *testing.T) {
 	}
 	tip := f.Genesis
 	for slot := uint64(1); slot <= slotCount; slot++ {
-		tip = f.importBlock(tip, slot, f.pool.TakeUnsent(pool.ForwardingWindow{Slot: slot, IsResendDue: true, IsLate: true})...)
+		tip = f.importBlock(tip, slot, f.takeUnsent(pool.ForwardingWindow{Slot: slot, IsResendDue: true, IsLate: true})...)
 	}
 	for index := range uint64(senderCount) {
 		if sender := index * testchain.MemberCount; tip.State.Accounts.Get(sender).Nonce == 0 {
@@ -70,7 +70,7 @@ func TestHaltedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
 	f.expectSubmission("pending pending pending", own...)
 	next := f.ExtendCertified(f.importBlock(f.Genesis, 1, own[0]), own[1:]...)
 	f.ImportBlocks(f.chain, next, f.ExtendCertified(next))
-	if actual := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 4, IsHalted: true}); !slices.Equal(actual, own[1:]) {
+	if actual := f.takeUnsent(pool.ForwardingWindow{Slot: 4, IsHalted: true}); !slices.Equal(actual, own[1:]) {
 		t.Fatalf("FORWARD-3: transfer_count=%d, expected the 2 unfinalized ones", len(actual))
 	}
 }

@@ -28,8 +28,14 @@ import (
 type item struct {
 	types.SignedTransfer
 	hash types.Root
+	forwardingMark
+}
+
+type forwardingMark struct {
 	// targetSlot is the latest slot for which the transfer was forwarded, by this node or to it.
 	targetSlot uint64
+	// sentIndex is the index that TakeUnsent gave a queued transfer for that slot.
+	sentIndex int32
 }
 
 // itemBytes allows for the slack of slices and for one list per transfer.
@@ -218,7 +224,6 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 	queuedCount, isReorg := p.queues.countAll(), p.view.ReorgCount != old.ReorgCount
 	p.backlog.noteQueueLength(p.chain.Network.GetNonNegativeSlot(p.clock.Now()), queuedCount)
 	if isReorg || p.view.Head.Root != old.Head.Root {
-		oldHead := &old.Head.Header // The old states are garbage during a reload.
 		if isReorg {
 			if p.view.ReorgCount > old.ReorgCount+1 || p.view.OrphanedRoot != old.Head.Root {
 				p.markAllUnsent()
@@ -228,7 +233,7 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 		} else {
 			p.followHead(old.HeadState)
 		}
-		p.backlog.noteInclusions(oldHead, &p.view.Head.Header, queuedCount-p.queues.countAll())
+		p.backlog.includedCounts[0] += queuedCount - p.queues.countAll()
 		p.expireCandidates()
 	}
 	if p.view.FinalizedState != oldFinalized {

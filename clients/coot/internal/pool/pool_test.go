@@ -339,7 +339,7 @@ func TestTakeUnsent(t *testing.T) {
 	own := signMany(f.NewSender(0), 3)
 	expectTaken := func(window pool.ForwardingWindow, expected ...types.SignedTransfer) {
 		t.Helper()
-		if actual := f.pool.TakeUnsent(window); !slices.Equal(actual, expected) {
+		if actual := f.takeUnsent(window); !slices.Equal(actual, expected) {
 			t.Fatalf("FORWARD-3: window=%+v took %d transfers, expected %d", window, len(actual), len(expected))
 		}
 	}
@@ -357,56 +357,49 @@ func TestEarlyForwardingLeavesRoomForTheResend(t *testing.T) {
 	f := newFixture(t, 1000)
 	own := signMany(f.NewSender(0), 16)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
-	first := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 1, IsResendDue: true, IsLate: true})
-	early := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2})
-	resent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true, IsLate: true})
+	first := f.takeUnsent(pool.ForwardingWindow{Slot: 1, IsResendDue: true, IsLate: true})
+	early := f.takeUnsent(pool.ForwardingWindow{Slot: 2})
+	resent := f.takeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true, IsLate: true})
 	if !slices.Equal(first, own[:8]) || len(early) != 0 || !slices.Equal(resent, first) {
 		t.Fatalf("FORWARD-3: first_count=%d early_count=%d resent_count=%d, expected 8, 0 and the first 8", len(first), len(early), len(resent))
 	}
 }
 
-func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
-	const blockLimit, shareCount = 1500, 600
+func TestForwardingFollowsInclusionInABacklog(t *testing.T) {
+	const blockLimit, queuedCount = 1000, 4000
 	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
 	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
 	f.restartNode()
-	own, other := signMany(f.NewSender(0), 3000), f.NewSender(1)
+	own := signMany(f.NewSender(0), queuedCount)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
-	tip := f.Genesis
-	for index, expectedCount := range []int{blockLimit - blockLimit/32, 2*shareCount - 2*shareCount/32} {
-		tip = f.importBlock(tip, tip.Header.GetSlot()+1, append(signMany(other, blockLimit-shareCount), own[index*shareCount:][:shareCount]...)...)
-		f.pool.NoteImport(tip.Block, tip.State)
-		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: tip.Header.GetSlot() + 1, IsResendDue: true, IsLate: true})
-		if len(sent) != expectedCount {
-			t.Fatalf("FORWARD-3: sent_count=%d after %d full blocks, expected %d", len(sent), index+1, expectedCount)
+	expectSent := func(name string, clockSlot int64, expected int) {
+		t.Helper()
+		f.Clock.Set(f.GetSlotStart(clockSlot))
+		if sent := f.takeUnsent(pool.ForwardingWindow{Slot: uint64(clockSlot + 1), IsResendDue: true, IsLate: true}); len(sent) != expected {
+			t.Errorf("FORWARD-3: %s: clock_slot=%d sent_count=%d, expected %d", name, clockSlot, len(sent), expected)
 		}
 	}
+	for clockSlot := range int64(4) {
+		expectSent("no backlog yet", clockSlot, blockLimit)
+	}
+	expectSent("no inclusion", 4, 256)
+	if built := f.pool.SelectForBlock(new(pool.Selection), f.Genesis.State, 4, blockLimit, nil).Transfers; len(built) != blockLimit {
+		t.Errorf("FORWARD-5: built_count=%d in a backlog, expected %d", len(built), blockLimit)
+	}
+	first := f.importBlock(f.Genesis, 1, own[:200]...)
+	expectSent("a late block counts for the clock slot", 4, 2*200-256)
+	second := f.importBlock(first, 2, own[200:300]...)
+	expectSent("the limit rises with each head", 4, 2*100)
+	expectSent("the previous slot's inclusions", 5, 300)
+	expectSent("the slot after", 6, 256)
+	f.importBlock(second, 3, own[300:1000]...)
+	expectSent("the block limit", 6, blockLimit-256)
+	f.importBlock(second, 4, own[300:650]...)
+	expectSent("a reorg has returned half", 7, 350)
 }
 
-func TestQueuesThatBlocksLeaveWaitingAreOfferedInDoublingShares(t *testing.T) {
-	const blockLimit = 1500
-	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
-	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
-	f.restartNode()
-	own := signMany(f.NewSender(0), 1400)
-	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
-	expectLimit := func(tip *testchain.Tip, expected int) {
-		t.Helper()
-		slot := tip.Header.GetSlot() + 1
-		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: slot, IsResendDue: true, IsLate: true})
-		built := f.pool.SelectForBlock(new(pool.Selection), tip.State, slot, blockLimit, nil).Transfers
-		if len(sent) != expected || len(built) != expected {
-			t.Fatalf("FORWARD-3: slot=%d sent_count=%d built_count=%d, expected %d", slot, len(sent), len(built), expected)
-		}
-	}
-	tip := f.Genesis
-	for index, expected := range []int{1400, 1400, 1400, 256} {
-		tip = f.importBlock(tip, uint64(index+1))
-		expectLimit(tip, expected)
-	}
-	expectLimit(f.importBlock(tip, 5, own[:256]...), 512)
-	// The transfers of an orphaned block no longer count as included.
-	expectLimit(f.importBlock(f.importBlock(tip, 6), 7), 256)
+func (f *fixture) takeUnsent(window pool.ForwardingWindow) []types.SignedTransfer {
+	return f.pool.TakeUnsent(window, 0).Transfers
 }
 
 func TestHaltedNodeForwardsTheQueuesOnDisk(t *testing.T) {
@@ -415,7 +408,7 @@ func TestHaltedNodeForwardsTheQueuesOnDisk(t *testing.T) {
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
 	for index, expected := range [][]types.SignedTransfer{own[:8], own[8:16], own[16:], own[:8]} {
 		window := pool.ForwardingWindow{Slot: uint64(index + 1), IsHalted: true, IsLate: true}
-		if actual := append(f.pool.TakeUnsent(window), f.pool.TakeUnsent(window)...); !slices.Equal(actual, expected) {
+		if actual := append(f.takeUnsent(window), f.takeUnsent(window)...); !slices.Equal(actual, expected) {
 			t.Fatalf("FORWARD-3: slot=%d has %d transfers, expected %d from nonce=%d", window.Slot, len(actual), len(expected), expected[0].Transfer.Nonce)
 		}
 	}

@@ -31,7 +31,7 @@ func TestBacklogKeepsNoEntryForASenderWithoutAQueue(t *testing.T) {
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 17)), append(signMany(f.NewSender(0), 16), included)...)
 	f.importBlock(f.Genesis, 1, included)
 	f.expectSubmission("pending", f.NewSender(2).SignTransfer(0, 1))
-	f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true})
+	f.takeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true})
 	if senderCount := f.pool.CountUnsentSenders(); senderCount != 1 {
 		t.Fatalf("NODE-MEMORY-1: sender_count=%d, expected only the one with unsent transfers", senderCount)
 	}

@@ -17,8 +17,8 @@ const verificationBatchLength = 4096
 // queueLoader rebuilds queues from the log, in memory that does not grow with the log.
 type queueLoader struct {
 	*Pool
-	// sentSlots has the target slots of the items that were in memory. A collision of prefixes only delays a transfer by a slot.
-	sentSlots map[types.HashPrefix]uint64
+	// marks has those of the items that were in memory. A collision of prefixes only delays a transfer by two slots.
+	marks map[types.HashPrefix]forwardingMark
 }
 
 // reloadQueues rebuilds the queues of some senders, or of all if senders is nil.
@@ -42,12 +42,12 @@ func (p *Pool) reloadQueues(senders map[uint64]bool) {
 
 func (p *Pool) readQueues(senders map[uint64]bool) {
 	isSelected := func(sender uint64) bool { return senders == nil || senders[sender] }
-	r := queueLoader{p, map[types.HashPrefix]uint64{}}
+	r := queueLoader{p, map[types.HashPrefix]forwardingMark{}}
 	for _, sender := range slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.queues.overflows)) {
 		if list := p.queues.lists[sender]; list != nil && isSelected(sender) {
 			for index := range list.items {
 				if sent := &list.items[index]; sent.targetSlot > 0 {
-					r.sentSlots[sent.hash.GetPrefix()] = sent.targetSlot
+					r.marks[sent.hash.GetPrefix()] = sent.forwardingMark
 				}
 			}
 		}
@@ -85,7 +85,7 @@ func (e *LogEntry) isVerifiedBy(account *state.Account) bool {
 
 func (r queueLoader) makeItem(entry *LogEntry) item {
 	r.forwarding.unsent[entry.Signed.Transfer.GetSender()] = 0
-	return item{SignedTransfer: entry.Signed, hash: entry.Hash, targetSlot: r.sentSlots[entry.Hash.GetPrefix()]}
+	return item{SignedTransfer: entry.Signed, hash: entry.Hash, forwardingMark: r.marks[entry.Hash.GetPrefix()]}
 }
 
 func (r queueLoader) markIrregular(sender uint64, hasUnlinked bool) {

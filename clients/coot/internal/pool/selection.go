@@ -139,9 +139,6 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 	isStreaming := p.IsStreaming()
 	defer p.lockAndFollowHead()()
 	queues := p.queues.lists
-	if ownLimit, isCongested := p.getBacklogLimit(); isCongested && ownLimit < p.queues.totalCount {
-		queues = p.truncateQueues(slot, ownLimit)
-	}
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(queues)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
@@ -181,28 +178,6 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 		batch.Transfers[index], batch.Hashes[index] = current.SignedTransfer, current.hash
 	}
 	return batch
-}
-
-// truncateQueues returns fair prefixes of the queues with limit transfers in all. They share the queues' memory.
-func (p *Pool) truncateQueues(slot uint64, limit int) map[uint64]*senderList {
-	chains, truncated := make(memberChains, len(p.view.HeadState.Members)), map[uint64]*senderList{}
-	for _, sender := range slices.Sorted(maps.Keys(p.queues.lists)) {
-		queue := p.queues.lists[sender]
-		chain := make([]*item, min(len(queue.items), limit))
-		for index := range chain {
-			chain[index] = &queue.items[index]
-		}
-		chains.addChain(queue.member, chain)
-	}
-	for _, selected := range chains.selectFairly(slot, limit) {
-		sender := selected.Transfer.GetSender()
-		queue := p.queues.lists[sender]
-		if truncated[sender] == nil {
-			truncated[sender] = &senderList{key: queue.key}
-		}
-		truncated[sender].items = queue.items[:len(truncated[sender].items)+1]
-	}
-	return truncated
 }
 
 func findSuccessor(lists [2]*senderList, key types.EdKey, next link) *item {

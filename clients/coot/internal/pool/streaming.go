@@ -148,20 +148,17 @@ func (p *Pool) getUncertifiedViewChangeTransfers() []types.SignedTransfer {
 	return block.Body.Transfers
 }
 
-// ListUnincluded returns those of transfers that the head does not include, or its parent while the head is a view change without a certificate.
-func (p *Pool) ListUnincluded(transfers []types.SignedTransfer) (kept []types.SignedTransfer) {
+// MakeInclusionTest goes by the present head, or by its parent while the head is a view change without a certificate.
+func (p *Pool) MakeInclusionTest() (isIncluded func(*types.Transfer) bool) {
 	defer p.lockAndFollowHead()()
-	parentNonces := map[uint64]uint64{}
+	head, parentNonces := p.view.HeadState, map[uint64]uint64{}
 	for _, signed := range slices.Backward(p.getUncertifiedViewChangeTransfers()) {
 		parentNonces[signed.Transfer.GetSender()] = signed.Transfer.Nonce
 	}
-	for _, signed := range transfers {
-		sender, nonce := signed.Transfer.GetSender(), signed.Transfer.Nonce
-		if parentNonce, isContested := parentNonces[sender]; isContested && nonce >= parentNonce || !isPassed(p.view.HeadState, sender, nonce) {
-			kept = append(kept, signed)
-		}
+	return func(transfer *types.Transfer) bool {
+		parentNonce, isContested := parentNonces[transfer.GetSender()]
+		return (!isContested || transfer.Nonce < parentNonce) && isPassed(head, transfer.GetSender(), transfer.Nonce)
 	}
-	return kept
 }
 
 // FindSenderWaitingSince returns a sender whose first queued transfer has continued the head since cutoff, a monotonic time (SEGMENT-OMIT-1).

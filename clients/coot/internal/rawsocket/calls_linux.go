@@ -24,6 +24,17 @@ func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
 	return callNonBlocking(unix.SYS_WRITE, descriptor, data)
 }
 
+func limitUnsentBytes(descriptor uintptr, byteCount int) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+// isWritable is also true after a failure, which the next write reports.
+func isWritable(descriptor uintptr) bool {
+	polled := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}
+	readyCount, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(new(unix.Timespec))), 0, 0, 0)
+	return errno != 0 || readyCount > 0
+}
+
 // readRoundTrip returns the minimum, because the smoothed value of a quiet connection includes delayed acknowledgements.
 func readRoundTrip(descriptor uintptr) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

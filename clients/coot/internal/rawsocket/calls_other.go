@@ -15,6 +15,11 @@ func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
+// limitUnsentBytes and isWritable need Linux. Elsewhere, a write waits for room in the send buffer.
+func limitUnsentBytes(uintptr, int) {}
+
+func isWritable(uintptr) bool { return true }
+
 // readRoundTrip needs Linux.
 func readRoundTrip(uintptr) time.Duration { return 0 }
 

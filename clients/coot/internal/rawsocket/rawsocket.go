@@ -82,6 +82,16 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 	_ = c.raw.Control(func(descriptor uintptr) { setAcknowledgementTimeout(descriptor, timeout) })
 }
 
+// LimitUnsentBytes sets TCP_NOTSENT_LOWAT.
+func (c *Conn) LimitUnsentBytes(byteCount int) {
+	_ = c.raw.Control(func(descriptor uintptr) { limitUnsentBytes(descriptor, byteCount) })
+}
+
+// WaitUntilWritable returns once the kernel would take data. It replaces the write deadline.
+func (c *Conn) WaitUntilWritable(timeout time.Duration) error {
+	return errors.Join(c.SetWriteDeadline(time.Now().Add(timeout)), c.raw.Write(isWritable))
+}
+
 // ReadRoundTrip returns TCP's shortest recent round trip, or 0 if the kernel reports none.
 func (c *Conn) ReadRoundTrip() (roundTrip time.Duration) {
 	_ = c.raw.Control(func(descriptor uintptr) { roundTrip = readRoundTrip(descriptor) })

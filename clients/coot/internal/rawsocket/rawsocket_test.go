@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"time"
 )
 
 func connectPair(t *testing.T) (client net.Conn, server *Conn) {
@@ -29,6 +30,31 @@ func TestOpenConnectionHasARoundTrip(t *testing.T) {
 	}
 	if _, server := connectPair(t); server.ReadRoundTrip() <= 0 {
 		t.Errorf("round_trip=%s, expected that of the TCP handshake", server.ReadRoundTrip())
+	}
+}
+
+func TestSocketWithUnsentBytesIsNotWritableUntilItsReaderContinues(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("TCP_NOTSENT_LOWAT needs Linux")
+	}
+	const maxUnsentBytes = 16 << 10
+	client, server := connectPair(t)
+	if err := errors.Join(client.(*net.TCPConn).SetReadBuffer(64<<10), server.SetWriteBuffer(4<<20)); err != nil {
+		t.Fatal(err)
+	}
+	server.LimitUnsentBytes(maxUnsentBytes)
+	writtenBytes := 0
+	for server.WaitUntilWritable(100*time.Millisecond) == nil && writtenBytes < 16<<20 {
+		count, _ := server.TryWrite(make([]byte, maxUnsentBytes))
+		writtenBytes += count
+	}
+	// The kernel doubles the receive buffer.
+	if limit := 128<<10 + 2*maxUnsentBytes; writtenBytes > limit {
+		t.Errorf("FORWARD-3: written_bytes=%d without a reader, expected at most %d", writtenBytes, limit)
+	}
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	if err := server.WaitUntilWritable(time.Minute); err != nil {
+		t.Errorf("error=%v while the reader continues, expected none", err)
 	}
 }
 

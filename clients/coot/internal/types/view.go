@@ -118,8 +118,12 @@ func ViewTransferBatch(encoded []byte) (*TransferBatch, error) {
 }
 
 // Encode returns the SSZ encoding, without reflection.
-func (b *TransferBatch) Encode() []byte {
-	return append(Encode(&TransferBatch{Slot: b.Slot}), ViewEncoding(b.Transfers)...)
+func (b *TransferBatch) Encode() []byte { return b.AppendTo(nil) }
+
+// AppendTo appends the SSZ encoding.
+func (b *TransferBatch) AppendTo(output []byte) []byte {
+	output = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(output, b.Slot), uint32(batchFixedBytes))
+	return append(output, ViewEncoding(b.Transfers)...)
 }
 
 // ViewEncoding is the inverse of ViewTransfers, and aliases in the same case.
