@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"go/format"
 	"log"
+	"math/bits"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -96,6 +98,10 @@ const (
 
 var constants = operand{"c", "vectorConstants", "Float64", integerBiasRow + 2}
 
+// constantsAlias is a second pointer to them. The compiler merges equal loads, and then spills either the constant or all that
+// it has scheduled before the later use. A spilled vector crosses two cache lines.
+var constantsAlias = operand{"constantsAlias", constants.source, constants.element, constants.rowCount}
+
 func emit(format string, arguments ...any) { fmt.Fprintf(&output, format+"\n", arguments...) }
 
 // emitHalfProduct sums the six limbs from firstLimb on of a*b, or of a^2. Limbs carry their own scale, so
@@ -115,7 +121,12 @@ func emitHalfProduct(firstLimb int, isSquare bool) {
 	var hasTerm [limbCount]bool
 	emit("{")
 	for i := range limbCount {
-		for k := firstLimb + halfCount - 1; k >= firstLimb; k-- {
+		limbs := []int{5, 4, 3, 2, 1, 0}
+		if diagonal := slices.Index(limbs, 2*i%limbCount-firstLimb); isSquare && diagonal >= 0 { // Only its double then stays in a register.
+			limbs = slices.Concat(limbs[diagonal:diagonal+1], limbs[:diagonal], limbs[diagonal+1:])
+		}
+		for _, offset := range limbs {
+			k := firstLimb + offset
 			j := (k - i + limbCount) % limbCount
 			if isSquare && i > j {
 				continue
@@ -126,7 +137,7 @@ func emitHalfProduct(firstLimb int, isSquare bool) {
 			}
 			name, value := fmt.Sprintf("b%d", j), formatRow("b", j)
 			if i > k {
-				name, value = fmt.Sprintf("w%d", j), fmt.Sprintf("%s.Mul(%s)", formatRow("wrapped", j), formatRow("c", wrapRow))
+				name, value = fmt.Sprintf("w%d", j), fmt.Sprintf("%s.Mul(%s)", formatRow("wrapped", j), declare("wrap", formatRow("constantsAlias", wrapRow)))
 			}
 			if right := declare(name, value); hasTerm[k] {
 				emit("h%[1]d = %[2]s.MulAdd(%[3]s, h%[1]d)", k, right, left)
@@ -141,8 +152,12 @@ func emitHalfProduct(firstLimb int, isSquare bool) {
 
 // emitCarries moves the excess of each of limbs to the next limb, in order.
 func emitCarries(limbs ...int) {
-	for _, k := range limbs {
-		emit("carry = h%[1]d.Add(%[2]s).Sub(%[2]s)", k, formatRow("c", rounderRow+k))
+	for index, k := range limbs {
+		source := constants
+		if slices.Contains(limbs[:index], k) {
+			source = constantsAlias
+		}
+		emit("carry = h%[1]d.Add(%[2]s).Sub(%[2]s)", k, formatRow(source.name, rounderRow+k))
 		if k+1 < limbCount {
 			emit("h%[1]d, h%[2]d = h%[1]d.Sub(carry), h%[2]d.Add(carry)", k, k+1)
 		} else {
@@ -165,7 +180,7 @@ func emitLimbDeclaration() {
 // operands again instead of spilling them to the stack, where a vector crosses two cache lines.
 func emitProduct(isSquare bool) {
 	emitLimbDeclaration()
-	emit("_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]")
+	emit("_, _, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0], constantsAlias[0]")
 	emitHalfProduct(0, isSquare)
 	emitCarries(0, 1, 2, 3, 4)
 	emitStores(0, 1, 2, 3, 4, 5)
@@ -199,11 +214,14 @@ func emitStoreLimbs() {
 // emitTranspose transposes the square of r0, r1 and so on, in rounds of two-source permutations.
 func emitTranspose() {
 	for distance := 1; distance < current.laneCount; distance *= 2 {
+		if index := 2 * bits.TrailingZeros(uint(distance)); current == wide {
+			emit("low, high = archsimd.LoadUint64x8(&transposeIndices[%d]), archsimd.LoadUint64x8(&transposeIndices[%d])", index, index+1)
+		}
 		for row := range current.laneCount {
 			switch other := row + distance; {
 			case row&distance != 0:
 			case current == wide:
-				emit("r%[1]d, r%[2]d = r%[1]d.ConcatPermute(r%[2]d, low%[3]d), r%[1]d.ConcatPermute(r%[2]d, high%[3]d)", row, other, distance)
+				emit("r%[1]d, r%[2]d = r%[1]d.ConcatPermute(r%[2]d, low), r%[1]d.ConcatPermute(r%[2]d, high)", row, other)
 			case distance == 1:
 				emit("r%[1]d, r%[2]d = r%[1]d.SelectFromPairGrouped(0, 2, r%[2]d), r%[1]d.SelectFromPairGrouped(1, 3, r%[2]d)", row, other)
 			default:
@@ -217,12 +235,11 @@ func emitTranspose() {
 func emitMove(isGather bool) {
 	count := current.laneCount
 	emit("_ = buckets[%d]", count-1)
-	for index := 0; current == wide && index < 3; index++ {
-		emit("low%d := archsimd.LoadUint64x8(&transposeIndices[%d])", 1<<index, 2*index)
-		emit("high%d := archsimd.LoadUint64x8(&transposeIndices[%d])", 1<<index, 2*index+1)
-	}
 	for row := range count {
 		emit("var r%d %s", row, formatType("Float64"))
+	}
+	if current == wide {
+		emit("var low, high archsimd.Uint64x8")
 	}
 	if isGather {
 		emit("var upper %s", formatType("Float64"))
@@ -297,13 +314,15 @@ func main() {
 	v, a, b := newVectorOperand("v", "v"), newVectorOperand("a", "a"), newVectorOperand("b", "b")
 
 	emit("// multiply passes b twice, so that the compiler loads a limb again instead of keeping it in a register.")
-	emitKernel("(v *vector) multiply(a, b *vector)", "multiply", []operand{v, a, b, newVectorOperand("wrapped", "b"), constants}, "", "",
+	emitKernel("(v *vector) multiply(a, b *vector)", "multiply", []operand{v, a, b, newVectorOperand("wrapped", "b"), constants, constantsAlias}, "", "",
 		func() { emitProduct(false) })
 	emit("// square passes its operand three times, for the same reason.")
-	emitKernel("(v *vector) square(a *vector)", "square", []operand{v, a, newVectorOperand("b", "a"), newVectorOperand("wrapped", "a"), constants}, "", "",
+	emitKernel("(v *vector) square(a *vector)", "square",
+		[]operand{v, a, newVectorOperand("b", "a"), newVectorOperand("wrapped", "a"), constants, constantsAlias}, "", "",
 		func() { emitProduct(true) })
 	emit("// loadWords converts words of up to 52 bits.")
-	emitKernel("(v *vector) loadWords(words *wordLanes)", "loadWords", []operand{v, {"words", "words", "Uint64", wordCount}, constants}, "", "", emitLoadWords)
+	emitKernel("(v *vector) loadWords(words *wordLanes)", "loadWords", []operand{v, {"words", "words", "Uint64", wordCount}, constants, constantsAlias},
+		"", "", emitLoadWords)
 	emit("// storeLimbs converts each limb to an integer in its own unit.")
 	emitKernel("(v *vector) storeLimbs(limbs *[limbCount][laneCount]int64)", "storeLimbs",
 		[]operand{v, {"limbs", "limbs", "Int64", limbCount}, constants}, "", "", emitStoreLimbs)

@@ -26,6 +26,7 @@ func (v *vector) multiply(a, b *vector) {
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(b), 0)),
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(b), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 		return
 	}
@@ -33,17 +34,19 @@ func (v *vector) multiply(a, b *vector) {
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 0)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 	multiplyHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(b), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
 }
 
-func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8) {
+func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8, constantsAlias *[34]archsimd.Float64x8) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	_, _, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0], constantsAlias[0]
 	{
 		a0 := a[0]
 		b5 := b[5]
@@ -64,7 +67,8 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = b2.MulAdd(a1, h3)
 		h2 = b1.MulAdd(a1, h2)
 		h1 = b0.MulAdd(a1, h1)
-		w11 := wrapped[11].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[11].Mul(wrap)
 		h0 = w11.MulAdd(a1, h0)
 		a2 := a[2]
 		h5 = b3.MulAdd(a2, h5)
@@ -72,7 +76,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = b1.MulAdd(a2, h3)
 		h2 = b0.MulAdd(a2, h2)
 		h1 = w11.MulAdd(a2, h1)
-		w10 := wrapped[10].Mul(c[0])
+		w10 := wrapped[10].Mul(wrap)
 		h0 = w10.MulAdd(a2, h0)
 		a3 := a[3]
 		h5 = b2.MulAdd(a3, h5)
@@ -80,7 +84,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = b0.MulAdd(a3, h3)
 		h2 = w11.MulAdd(a3, h2)
 		h1 = w10.MulAdd(a3, h1)
-		w9 := wrapped[9].Mul(c[0])
+		w9 := wrapped[9].Mul(wrap)
 		h0 = w9.MulAdd(a3, h0)
 		a4 := a[4]
 		h5 = b1.MulAdd(a4, h5)
@@ -88,7 +92,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w11.MulAdd(a4, h3)
 		h2 = w10.MulAdd(a4, h2)
 		h1 = w9.MulAdd(a4, h1)
-		w8 := wrapped[8].Mul(c[0])
+		w8 := wrapped[8].Mul(wrap)
 		h0 = w8.MulAdd(a4, h0)
 		a5 := a[5]
 		h5 = b0.MulAdd(a5, h5)
@@ -96,7 +100,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w10.MulAdd(a5, h3)
 		h2 = w9.MulAdd(a5, h2)
 		h1 = w8.MulAdd(a5, h1)
-		w7 := wrapped[7].Mul(c[0])
+		w7 := wrapped[7].Mul(wrap)
 		h0 = w7.MulAdd(a5, h0)
 		a6 := a[6]
 		h5 = w11.MulAdd(a6, h5)
@@ -104,7 +108,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w9.MulAdd(a6, h3)
 		h2 = w8.MulAdd(a6, h2)
 		h1 = w7.MulAdd(a6, h1)
-		w6 := wrapped[6].Mul(c[0])
+		w6 := wrapped[6].Mul(wrap)
 		h0 = w6.MulAdd(a6, h0)
 		a7 := a[7]
 		h5 = w10.MulAdd(a7, h5)
@@ -112,7 +116,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w8.MulAdd(a7, h3)
 		h2 = w7.MulAdd(a7, h2)
 		h1 = w6.MulAdd(a7, h1)
-		w5 := wrapped[5].Mul(c[0])
+		w5 := wrapped[5].Mul(wrap)
 		h0 = w5.MulAdd(a7, h0)
 		a8 := a[8]
 		h5 = w9.MulAdd(a8, h5)
@@ -120,7 +124,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w7.MulAdd(a8, h3)
 		h2 = w6.MulAdd(a8, h2)
 		h1 = w5.MulAdd(a8, h1)
-		w4 := wrapped[4].Mul(c[0])
+		w4 := wrapped[4].Mul(wrap)
 		h0 = w4.MulAdd(a8, h0)
 		a9 := a[9]
 		h5 = w8.MulAdd(a9, h5)
@@ -128,7 +132,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w6.MulAdd(a9, h3)
 		h2 = w5.MulAdd(a9, h2)
 		h1 = w4.MulAdd(a9, h1)
-		w3 := wrapped[3].Mul(c[0])
+		w3 := wrapped[3].Mul(wrap)
 		h0 = w3.MulAdd(a9, h0)
 		a10 := a[10]
 		h5 = w7.MulAdd(a10, h5)
@@ -136,7 +140,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w5.MulAdd(a10, h3)
 		h2 = w4.MulAdd(a10, h2)
 		h1 = w3.MulAdd(a10, h1)
-		w2 := wrapped[2].Mul(c[0])
+		w2 := wrapped[2].Mul(wrap)
 		h0 = w2.MulAdd(a10, h0)
 		a11 := a[11]
 		h5 = w6.MulAdd(a11, h5)
@@ -144,7 +148,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h3 = w4.MulAdd(a11, h3)
 		h2 = w3.MulAdd(a11, h2)
 		h1 = w2.MulAdd(a11, h1)
-		w1 := wrapped[1].Mul(c[0])
+		w1 := wrapped[1].Mul(wrap)
 		h0 = w1.MulAdd(a11, h0)
 	}
 	carry = h0.Add(c[1]).Sub(c[1])
@@ -231,7 +235,8 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h9 = b2.MulAdd(a7, h9)
 		h8 = b1.MulAdd(a7, h8)
 		h7 = b0.MulAdd(a7, h7)
-		w11 := wrapped[11].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[11].Mul(wrap)
 		h6 = w11.MulAdd(a7, h6)
 		a8 := a[8]
 		h11 = b3.MulAdd(a8, h11)
@@ -239,7 +244,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h9 = b1.MulAdd(a8, h9)
 		h8 = b0.MulAdd(a8, h8)
 		h7 = w11.MulAdd(a8, h7)
-		w10 := wrapped[10].Mul(c[0])
+		w10 := wrapped[10].Mul(wrap)
 		h6 = w10.MulAdd(a8, h6)
 		a9 := a[9]
 		h11 = b2.MulAdd(a9, h11)
@@ -247,7 +252,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h9 = b0.MulAdd(a9, h9)
 		h8 = w11.MulAdd(a9, h8)
 		h7 = w10.MulAdd(a9, h7)
-		w9 := wrapped[9].Mul(c[0])
+		w9 := wrapped[9].Mul(wrap)
 		h6 = w9.MulAdd(a9, h6)
 		a10 := a[10]
 		h11 = b1.MulAdd(a10, h11)
@@ -255,7 +260,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h9 = w11.MulAdd(a10, h9)
 		h8 = w10.MulAdd(a10, h8)
 		h7 = w9.MulAdd(a10, h7)
-		w8 := wrapped[8].Mul(c[0])
+		w8 := wrapped[8].Mul(wrap)
 		h6 = w8.MulAdd(a10, h6)
 		a11 := a[11]
 		h11 = b0.MulAdd(a11, h11)
@@ -263,7 +268,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 		h9 = w10.MulAdd(a11, h9)
 		h8 = w9.MulAdd(a11, h8)
 		h7 = w8.MulAdd(a11, h7)
-		w7 := wrapped[7].Mul(c[0])
+		w7 := wrapped[7].Mul(wrap)
 		h6 = w7.MulAdd(a11, h6)
 	}
 	h0, h1, h5 = v[0], v[1], v[5]
@@ -281,7 +286,7 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
 	carry = h11.Add(c[12]).Sub(c[12])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h8.Add(c[9]).Sub(c[9])
+	carry = h8.Add(constantsAlias[9]).Sub(constantsAlias[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
 	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -296,9 +301,9 @@ func multiplyWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]a
 	v[11] = h11
 }
 
-func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4) {
+func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4, constantsAlias *[67]archsimd.Float64x4) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	_, _, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0], constantsAlias[0]
 	{
 		a0 := a[0]
 		b5 := b[10]
@@ -319,7 +324,8 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = b2.MulAdd(a1, h3)
 		h2 = b1.MulAdd(a1, h2)
 		h1 = b0.MulAdd(a1, h1)
-		w11 := wrapped[22].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[22].Mul(wrap)
 		h0 = w11.MulAdd(a1, h0)
 		a2 := a[4]
 		h5 = b3.MulAdd(a2, h5)
@@ -327,7 +333,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = b1.MulAdd(a2, h3)
 		h2 = b0.MulAdd(a2, h2)
 		h1 = w11.MulAdd(a2, h1)
-		w10 := wrapped[20].Mul(c[0])
+		w10 := wrapped[20].Mul(wrap)
 		h0 = w10.MulAdd(a2, h0)
 		a3 := a[6]
 		h5 = b2.MulAdd(a3, h5)
@@ -335,7 +341,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = b0.MulAdd(a3, h3)
 		h2 = w11.MulAdd(a3, h2)
 		h1 = w10.MulAdd(a3, h1)
-		w9 := wrapped[18].Mul(c[0])
+		w9 := wrapped[18].Mul(wrap)
 		h0 = w9.MulAdd(a3, h0)
 		a4 := a[8]
 		h5 = b1.MulAdd(a4, h5)
@@ -343,7 +349,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w11.MulAdd(a4, h3)
 		h2 = w10.MulAdd(a4, h2)
 		h1 = w9.MulAdd(a4, h1)
-		w8 := wrapped[16].Mul(c[0])
+		w8 := wrapped[16].Mul(wrap)
 		h0 = w8.MulAdd(a4, h0)
 		a5 := a[10]
 		h5 = b0.MulAdd(a5, h5)
@@ -351,7 +357,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w10.MulAdd(a5, h3)
 		h2 = w9.MulAdd(a5, h2)
 		h1 = w8.MulAdd(a5, h1)
-		w7 := wrapped[14].Mul(c[0])
+		w7 := wrapped[14].Mul(wrap)
 		h0 = w7.MulAdd(a5, h0)
 		a6 := a[12]
 		h5 = w11.MulAdd(a6, h5)
@@ -359,7 +365,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w9.MulAdd(a6, h3)
 		h2 = w8.MulAdd(a6, h2)
 		h1 = w7.MulAdd(a6, h1)
-		w6 := wrapped[12].Mul(c[0])
+		w6 := wrapped[12].Mul(wrap)
 		h0 = w6.MulAdd(a6, h0)
 		a7 := a[14]
 		h5 = w10.MulAdd(a7, h5)
@@ -367,7 +373,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w8.MulAdd(a7, h3)
 		h2 = w7.MulAdd(a7, h2)
 		h1 = w6.MulAdd(a7, h1)
-		w5 := wrapped[10].Mul(c[0])
+		w5 := wrapped[10].Mul(wrap)
 		h0 = w5.MulAdd(a7, h0)
 		a8 := a[16]
 		h5 = w9.MulAdd(a8, h5)
@@ -375,7 +381,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w7.MulAdd(a8, h3)
 		h2 = w6.MulAdd(a8, h2)
 		h1 = w5.MulAdd(a8, h1)
-		w4 := wrapped[8].Mul(c[0])
+		w4 := wrapped[8].Mul(wrap)
 		h0 = w4.MulAdd(a8, h0)
 		a9 := a[18]
 		h5 = w8.MulAdd(a9, h5)
@@ -383,7 +389,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w6.MulAdd(a9, h3)
 		h2 = w5.MulAdd(a9, h2)
 		h1 = w4.MulAdd(a9, h1)
-		w3 := wrapped[6].Mul(c[0])
+		w3 := wrapped[6].Mul(wrap)
 		h0 = w3.MulAdd(a9, h0)
 		a10 := a[20]
 		h5 = w7.MulAdd(a10, h5)
@@ -391,7 +397,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w5.MulAdd(a10, h3)
 		h2 = w4.MulAdd(a10, h2)
 		h1 = w3.MulAdd(a10, h1)
-		w2 := wrapped[4].Mul(c[0])
+		w2 := wrapped[4].Mul(wrap)
 		h0 = w2.MulAdd(a10, h0)
 		a11 := a[22]
 		h5 = w6.MulAdd(a11, h5)
@@ -399,7 +405,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h3 = w4.MulAdd(a11, h3)
 		h2 = w3.MulAdd(a11, h2)
 		h1 = w2.MulAdd(a11, h1)
-		w1 := wrapped[2].Mul(c[0])
+		w1 := wrapped[2].Mul(wrap)
 		h0 = w1.MulAdd(a11, h0)
 	}
 	carry = h0.Add(c[2]).Sub(c[2])
@@ -486,7 +492,8 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h9 = b2.MulAdd(a7, h9)
 		h8 = b1.MulAdd(a7, h8)
 		h7 = b0.MulAdd(a7, h7)
-		w11 := wrapped[22].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[22].Mul(wrap)
 		h6 = w11.MulAdd(a7, h6)
 		a8 := a[16]
 		h11 = b3.MulAdd(a8, h11)
@@ -494,7 +501,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h9 = b1.MulAdd(a8, h9)
 		h8 = b0.MulAdd(a8, h8)
 		h7 = w11.MulAdd(a8, h7)
-		w10 := wrapped[20].Mul(c[0])
+		w10 := wrapped[20].Mul(wrap)
 		h6 = w10.MulAdd(a8, h6)
 		a9 := a[18]
 		h11 = b2.MulAdd(a9, h11)
@@ -502,7 +509,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h9 = b0.MulAdd(a9, h9)
 		h8 = w11.MulAdd(a9, h8)
 		h7 = w10.MulAdd(a9, h7)
-		w9 := wrapped[18].Mul(c[0])
+		w9 := wrapped[18].Mul(wrap)
 		h6 = w9.MulAdd(a9, h6)
 		a10 := a[20]
 		h11 = b1.MulAdd(a10, h11)
@@ -510,7 +517,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h9 = w11.MulAdd(a10, h9)
 		h8 = w10.MulAdd(a10, h8)
 		h7 = w9.MulAdd(a10, h7)
-		w8 := wrapped[16].Mul(c[0])
+		w8 := wrapped[16].Mul(wrap)
 		h6 = w8.MulAdd(a10, h6)
 		a11 := a[22]
 		h11 = b0.MulAdd(a11, h11)
@@ -518,7 +525,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 		h9 = w10.MulAdd(a11, h9)
 		h8 = w9.MulAdd(a11, h8)
 		h7 = w8.MulAdd(a11, h7)
-		w7 := wrapped[14].Mul(c[0])
+		w7 := wrapped[14].Mul(wrap)
 		h6 = w7.MulAdd(a11, h6)
 	}
 	h0, h1, h5 = v[0], v[2], v[10]
@@ -536,7 +543,7 @@ func multiplyHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]a
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
 	carry = h11.Add(c[24]).Sub(c[24])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h8.Add(c[18]).Sub(c[18])
+	carry = h8.Add(constantsAlias[18]).Sub(constantsAlias[18])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
 	carry = h0.Add(c[2]).Sub(c[2])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -558,6 +565,7 @@ func (v *vector) square(a *vector) {
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
 			(*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(a), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 		return
 	}
@@ -565,19 +573,23 @@ func (v *vector) square(a *vector) {
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 	squareHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
 		(*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(a), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
 }
 
-func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8) {
+func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]archsimd.Float64x8, wrapped *[12]archsimd.Float64x8, c *[34]archsimd.Float64x8, constantsAlias *[34]archsimd.Float64x8) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	_, _, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0], constantsAlias[0]
 	{
 		a0 := a[0]
+		b0 := b[0]
+		h0 = b0.Mul(a0)
 		a0x2 := a0.Add(a0)
 		b5 := b[5]
 		h5 = b5.Mul(a0x2)
@@ -589,35 +601,34 @@ func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]arc
 		h2 = b2.Mul(a0x2)
 		b1 := b[1]
 		h1 = b1.Mul(a0x2)
-		b0 := b[0]
-		h0 = b0.Mul(a0)
 		a1 := a[1]
+		h2 = b1.MulAdd(a1, h2)
 		a1x2 := a1.Add(a1)
 		h5 = b4.MulAdd(a1x2, h5)
 		h4 = b3.MulAdd(a1x2, h4)
 		h3 = b2.MulAdd(a1x2, h3)
-		h2 = b1.MulAdd(a1, h2)
-		w11 := wrapped[11].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[11].Mul(wrap)
 		h0 = w11.MulAdd(a1x2, h0)
 		a2 := a[2]
+		h4 = b2.MulAdd(a2, h4)
 		a2x2 := a2.Add(a2)
 		h5 = b3.MulAdd(a2x2, h5)
-		h4 = b2.MulAdd(a2, h4)
 		h1 = w11.MulAdd(a2x2, h1)
-		w10 := wrapped[10].Mul(c[0])
+		w10 := wrapped[10].Mul(wrap)
 		h0 = w10.MulAdd(a2x2, h0)
 		a3 := a[3]
 		a3x2 := a3.Add(a3)
 		h2 = w11.MulAdd(a3x2, h2)
 		h1 = w10.MulAdd(a3x2, h1)
-		w9 := wrapped[9].Mul(c[0])
+		w9 := wrapped[9].Mul(wrap)
 		h0 = w9.MulAdd(a3x2, h0)
 		a4 := a[4]
 		a4x2 := a4.Add(a4)
 		h3 = w11.MulAdd(a4x2, h3)
 		h2 = w10.MulAdd(a4x2, h2)
 		h1 = w9.MulAdd(a4x2, h1)
-		w8 := wrapped[8].Mul(c[0])
+		w8 := wrapped[8].Mul(wrap)
 		h0 = w8.MulAdd(a4x2, h0)
 		a5 := a[5]
 		a5x2 := a5.Add(a5)
@@ -625,27 +636,27 @@ func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]arc
 		h3 = w10.MulAdd(a5x2, h3)
 		h2 = w9.MulAdd(a5x2, h2)
 		h1 = w8.MulAdd(a5x2, h1)
-		w7 := wrapped[7].Mul(c[0])
+		w7 := wrapped[7].Mul(wrap)
 		h0 = w7.MulAdd(a5x2, h0)
 		a6 := a[6]
+		w6 := wrapped[6].Mul(wrap)
+		h0 = w6.MulAdd(a6, h0)
 		a6x2 := a6.Add(a6)
 		h5 = w11.MulAdd(a6x2, h5)
 		h4 = w10.MulAdd(a6x2, h4)
 		h3 = w9.MulAdd(a6x2, h3)
 		h2 = w8.MulAdd(a6x2, h2)
 		h1 = w7.MulAdd(a6x2, h1)
-		w6 := wrapped[6].Mul(c[0])
-		h0 = w6.MulAdd(a6, h0)
 		a7 := a[7]
+		h2 = w7.MulAdd(a7, h2)
 		a7x2 := a7.Add(a7)
 		h5 = w10.MulAdd(a7x2, h5)
 		h4 = w9.MulAdd(a7x2, h4)
 		h3 = w8.MulAdd(a7x2, h3)
-		h2 = w7.MulAdd(a7, h2)
 		a8 := a[8]
+		h4 = w8.MulAdd(a8, h4)
 		a8x2 := a8.Add(a8)
 		h5 = w9.MulAdd(a8x2, h5)
-		h4 = w8.MulAdd(a8, h4)
 	}
 	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -697,43 +708,44 @@ func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]arc
 		b4 := b[4]
 		h6 = b4.MulAdd(a2x2, h6)
 		a3 := a[3]
+		b3 := b[3]
+		h6 = b3.MulAdd(a3, h6)
 		a3x2 := a3.Add(a3)
 		h11 = b8.MulAdd(a3x2, h11)
 		h10 = b7.MulAdd(a3x2, h10)
 		h9 = b6.MulAdd(a3x2, h9)
 		h8 = b5.MulAdd(a3x2, h8)
 		h7 = b4.MulAdd(a3x2, h7)
-		b3 := b[3]
-		h6 = b3.MulAdd(a3, h6)
 		a4 := a[4]
+		h8 = b4.MulAdd(a4, h8)
 		a4x2 := a4.Add(a4)
 		h11 = b7.MulAdd(a4x2, h11)
 		h10 = b6.MulAdd(a4x2, h10)
 		h9 = b5.MulAdd(a4x2, h9)
-		h8 = b4.MulAdd(a4, h8)
 		a5 := a[5]
+		h10 = b5.MulAdd(a5, h10)
 		a5x2 := a5.Add(a5)
 		h11 = b6.MulAdd(a5x2, h11)
-		h10 = b5.MulAdd(a5, h10)
 		a7 := a[7]
 		a7x2 := a7.Add(a7)
-		w11 := wrapped[11].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[11].Mul(wrap)
 		h6 = w11.MulAdd(a7x2, h6)
 		a8 := a[8]
 		a8x2 := a8.Add(a8)
 		h7 = w11.MulAdd(a8x2, h7)
-		w10 := wrapped[10].Mul(c[0])
+		w10 := wrapped[10].Mul(wrap)
 		h6 = w10.MulAdd(a8x2, h6)
 		a9 := a[9]
+		w9 := wrapped[9].Mul(wrap)
+		h6 = w9.MulAdd(a9, h6)
 		a9x2 := a9.Add(a9)
 		h8 = w11.MulAdd(a9x2, h8)
 		h7 = w10.MulAdd(a9x2, h7)
-		w9 := wrapped[9].Mul(c[0])
-		h6 = w9.MulAdd(a9, h6)
 		a10 := a[10]
+		h8 = w10.MulAdd(a10, h8)
 		a10x2 := a10.Add(a10)
 		h9 = w11.MulAdd(a10x2, h9)
-		h8 = w10.MulAdd(a10, h8)
 		a11 := a[11]
 		h10 = w11.MulAdd(a11, h10)
 	}
@@ -752,7 +764,7 @@ func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]arc
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
 	carry = h11.Add(c[12]).Sub(c[12])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h8.Add(c[9]).Sub(c[9])
+	carry = h8.Add(constantsAlias[9]).Sub(constantsAlias[9])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
 	carry = h0.Add(c[1]).Sub(c[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -767,11 +779,13 @@ func squareWide(v *[12]archsimd.Float64x8, a *[12]archsimd.Float64x8, b *[12]arc
 	v[11] = h11
 }
 
-func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4) {
+func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]archsimd.Float64x4, wrapped *[23]archsimd.Float64x4, c *[67]archsimd.Float64x4, constantsAlias *[67]archsimd.Float64x4) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
-	_, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0]
+	_, _, _, _, _, _ = v[0], a[0], b[0], wrapped[0], c[0], constantsAlias[0]
 	{
 		a0 := a[0]
+		b0 := b[0]
+		h0 = b0.Mul(a0)
 		a0x2 := a0.Add(a0)
 		b5 := b[10]
 		h5 = b5.Mul(a0x2)
@@ -783,35 +797,34 @@ func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]arc
 		h2 = b2.Mul(a0x2)
 		b1 := b[2]
 		h1 = b1.Mul(a0x2)
-		b0 := b[0]
-		h0 = b0.Mul(a0)
 		a1 := a[2]
+		h2 = b1.MulAdd(a1, h2)
 		a1x2 := a1.Add(a1)
 		h5 = b4.MulAdd(a1x2, h5)
 		h4 = b3.MulAdd(a1x2, h4)
 		h3 = b2.MulAdd(a1x2, h3)
-		h2 = b1.MulAdd(a1, h2)
-		w11 := wrapped[22].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[22].Mul(wrap)
 		h0 = w11.MulAdd(a1x2, h0)
 		a2 := a[4]
+		h4 = b2.MulAdd(a2, h4)
 		a2x2 := a2.Add(a2)
 		h5 = b3.MulAdd(a2x2, h5)
-		h4 = b2.MulAdd(a2, h4)
 		h1 = w11.MulAdd(a2x2, h1)
-		w10 := wrapped[20].Mul(c[0])
+		w10 := wrapped[20].Mul(wrap)
 		h0 = w10.MulAdd(a2x2, h0)
 		a3 := a[6]
 		a3x2 := a3.Add(a3)
 		h2 = w11.MulAdd(a3x2, h2)
 		h1 = w10.MulAdd(a3x2, h1)
-		w9 := wrapped[18].Mul(c[0])
+		w9 := wrapped[18].Mul(wrap)
 		h0 = w9.MulAdd(a3x2, h0)
 		a4 := a[8]
 		a4x2 := a4.Add(a4)
 		h3 = w11.MulAdd(a4x2, h3)
 		h2 = w10.MulAdd(a4x2, h2)
 		h1 = w9.MulAdd(a4x2, h1)
-		w8 := wrapped[16].Mul(c[0])
+		w8 := wrapped[16].Mul(wrap)
 		h0 = w8.MulAdd(a4x2, h0)
 		a5 := a[10]
 		a5x2 := a5.Add(a5)
@@ -819,27 +832,27 @@ func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]arc
 		h3 = w10.MulAdd(a5x2, h3)
 		h2 = w9.MulAdd(a5x2, h2)
 		h1 = w8.MulAdd(a5x2, h1)
-		w7 := wrapped[14].Mul(c[0])
+		w7 := wrapped[14].Mul(wrap)
 		h0 = w7.MulAdd(a5x2, h0)
 		a6 := a[12]
+		w6 := wrapped[12].Mul(wrap)
+		h0 = w6.MulAdd(a6, h0)
 		a6x2 := a6.Add(a6)
 		h5 = w11.MulAdd(a6x2, h5)
 		h4 = w10.MulAdd(a6x2, h4)
 		h3 = w9.MulAdd(a6x2, h3)
 		h2 = w8.MulAdd(a6x2, h2)
 		h1 = w7.MulAdd(a6x2, h1)
-		w6 := wrapped[12].Mul(c[0])
-		h0 = w6.MulAdd(a6, h0)
 		a7 := a[14]
+		h2 = w7.MulAdd(a7, h2)
 		a7x2 := a7.Add(a7)
 		h5 = w10.MulAdd(a7x2, h5)
 		h4 = w9.MulAdd(a7x2, h4)
 		h3 = w8.MulAdd(a7x2, h3)
-		h2 = w7.MulAdd(a7, h2)
 		a8 := a[16]
+		h4 = w8.MulAdd(a8, h4)
 		a8x2 := a8.Add(a8)
 		h5 = w9.MulAdd(a8x2, h5)
-		h4 = w8.MulAdd(a8, h4)
 	}
 	carry = h0.Add(c[2]).Sub(c[2])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -891,43 +904,44 @@ func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]arc
 		b4 := b[8]
 		h6 = b4.MulAdd(a2x2, h6)
 		a3 := a[6]
+		b3 := b[6]
+		h6 = b3.MulAdd(a3, h6)
 		a3x2 := a3.Add(a3)
 		h11 = b8.MulAdd(a3x2, h11)
 		h10 = b7.MulAdd(a3x2, h10)
 		h9 = b6.MulAdd(a3x2, h9)
 		h8 = b5.MulAdd(a3x2, h8)
 		h7 = b4.MulAdd(a3x2, h7)
-		b3 := b[6]
-		h6 = b3.MulAdd(a3, h6)
 		a4 := a[8]
+		h8 = b4.MulAdd(a4, h8)
 		a4x2 := a4.Add(a4)
 		h11 = b7.MulAdd(a4x2, h11)
 		h10 = b6.MulAdd(a4x2, h10)
 		h9 = b5.MulAdd(a4x2, h9)
-		h8 = b4.MulAdd(a4, h8)
 		a5 := a[10]
+		h10 = b5.MulAdd(a5, h10)
 		a5x2 := a5.Add(a5)
 		h11 = b6.MulAdd(a5x2, h11)
-		h10 = b5.MulAdd(a5, h10)
 		a7 := a[14]
 		a7x2 := a7.Add(a7)
-		w11 := wrapped[22].Mul(c[0])
+		wrap := constantsAlias[0]
+		w11 := wrapped[22].Mul(wrap)
 		h6 = w11.MulAdd(a7x2, h6)
 		a8 := a[16]
 		a8x2 := a8.Add(a8)
 		h7 = w11.MulAdd(a8x2, h7)
-		w10 := wrapped[20].Mul(c[0])
+		w10 := wrapped[20].Mul(wrap)
 		h6 = w10.MulAdd(a8x2, h6)
 		a9 := a[18]
+		w9 := wrapped[18].Mul(wrap)
+		h6 = w9.MulAdd(a9, h6)
 		a9x2 := a9.Add(a9)
 		h8 = w11.MulAdd(a9x2, h8)
 		h7 = w10.MulAdd(a9x2, h7)
-		w9 := wrapped[18].Mul(c[0])
-		h6 = w9.MulAdd(a9, h6)
 		a10 := a[20]
+		h8 = w10.MulAdd(a10, h8)
 		a10x2 := a10.Add(a10)
 		h9 = w11.MulAdd(a10x2, h9)
-		h8 = w10.MulAdd(a10, h8)
 		a11 := a[22]
 		h10 = w11.MulAdd(a11, h10)
 	}
@@ -946,7 +960,7 @@ func squareHalf(v *[23]archsimd.Float64x4, a *[23]archsimd.Float64x4, b *[23]arc
 	h7, h8 = h7.Sub(carry), h8.Add(carry)
 	carry = h11.Add(c[24]).Sub(c[24])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h8.Add(c[18]).Sub(c[18])
+	carry = h8.Add(constantsAlias[18]).Sub(constantsAlias[18])
 	h8, h9 = h8.Sub(carry), h9.Add(carry)
 	carry = h0.Add(c[2]).Sub(c[2])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
@@ -966,18 +980,21 @@ func (v *vector) loadWords(words *wordLanes) {
 	if nativeLaneCount == laneCount {
 		loadWordsWide((*[12]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(v), 0)),
 			(*[5]archsimd.Uint64x8)(unsafe.Add(unsafe.Pointer(words), 0)),
+			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 			(*[34]archsimd.Float64x8)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 		return
 	}
 	loadWordsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 0)),
 		(*[9]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(words), 0)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 0)))
 	loadWordsHalf((*[23]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(v), 32)),
 		(*[9]archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(words), 32)),
+		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)),
 		(*[67]archsimd.Float64x4)(unsafe.Add(unsafe.Pointer(vectorConstants), 32)))
 }
 
-func loadWordsWide(v *[12]archsimd.Float64x8, words *[5]archsimd.Uint64x8, c *[34]archsimd.Float64x8) {
+func loadWordsWide(v *[12]archsimd.Float64x8, words *[5]archsimd.Uint64x8, c *[34]archsimd.Float64x8, constantsAlias *[34]archsimd.Float64x8) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x8
 	h0 = words[0].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[25])
 	h2 = words[1].Or(c[32].AsUint64x8()).AsFloat64x8().Sub(c[32]).Mul(c[26])
@@ -1006,15 +1023,15 @@ func loadWordsWide(v *[12]archsimd.Float64x8, words *[5]archsimd.Uint64x8, c *[3
 	h1, h2 = h1.Sub(carry), h2.Add(carry)
 	carry = h11.Add(c[12]).Sub(c[12])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h9.Add(c[10]).Sub(c[10])
+	carry = h9.Add(constantsAlias[10]).Sub(constantsAlias[10])
 	h9, h10 = h9.Sub(carry), h10.Add(carry)
 	carry = h6.Add(c[7]).Sub(c[7])
 	h6, h7 = h6.Sub(carry), h7.Add(carry)
-	carry = h4.Add(c[5]).Sub(c[5])
+	carry = h4.Add(constantsAlias[5]).Sub(constantsAlias[5])
 	h4, h5 = h4.Sub(carry), h5.Add(carry)
-	carry = h2.Add(c[3]).Sub(c[3])
+	carry = h2.Add(constantsAlias[3]).Sub(constantsAlias[3])
 	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h0.Add(c[1]).Sub(c[1])
+	carry = h0.Add(constantsAlias[1]).Sub(constantsAlias[1])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
 	v[0] = h0
 	v[1] = h1
@@ -1030,7 +1047,7 @@ func loadWordsWide(v *[12]archsimd.Float64x8, words *[5]archsimd.Uint64x8, c *[3
 	v[11] = h11
 }
 
-func loadWordsHalf(v *[23]archsimd.Float64x4, words *[9]archsimd.Uint64x4, c *[67]archsimd.Float64x4) {
+func loadWordsHalf(v *[23]archsimd.Float64x4, words *[9]archsimd.Uint64x4, c *[67]archsimd.Float64x4, constantsAlias *[67]archsimd.Float64x4) {
 	var carry, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 archsimd.Float64x4
 	h0 = words[0].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[50])
 	h2 = words[2].Or(c[64].AsUint64x4()).AsFloat64x4().Sub(c[64]).Mul(c[52])
@@ -1059,15 +1076,15 @@ func loadWordsHalf(v *[23]archsimd.Float64x4, words *[9]archsimd.Uint64x4, c *[6
 	h1, h2 = h1.Sub(carry), h2.Add(carry)
 	carry = h11.Add(c[24]).Sub(c[24])
 	h11, h0 = h11.Sub(carry), carry.MulAdd(c[0], h0)
-	carry = h9.Add(c[20]).Sub(c[20])
+	carry = h9.Add(constantsAlias[20]).Sub(constantsAlias[20])
 	h9, h10 = h9.Sub(carry), h10.Add(carry)
 	carry = h6.Add(c[14]).Sub(c[14])
 	h6, h7 = h6.Sub(carry), h7.Add(carry)
-	carry = h4.Add(c[10]).Sub(c[10])
+	carry = h4.Add(constantsAlias[10]).Sub(constantsAlias[10])
 	h4, h5 = h4.Sub(carry), h5.Add(carry)
-	carry = h2.Add(c[6]).Sub(c[6])
+	carry = h2.Add(constantsAlias[6]).Sub(constantsAlias[6])
 	h2, h3 = h2.Sub(carry), h3.Add(carry)
-	carry = h0.Add(c[2]).Sub(c[2])
+	carry = h0.Add(constantsAlias[2]).Sub(constantsAlias[2])
 	h0, h1 = h0.Sub(carry), h1.Add(carry)
 	v[0] = h0
 	v[2] = h1
@@ -1397,12 +1414,6 @@ func (p *vectorPoint) gatherBuckets(buckets *[laneCount]*bucket) {
 
 func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buckets []*bucket) {
 	_ = buckets[7]
-	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
-	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
-	low2 := archsimd.LoadUint64x8(&transposeIndices[2])
-	high2 := archsimd.LoadUint64x8(&transposeIndices[3])
-	low4 := archsimd.LoadUint64x8(&transposeIndices[4])
-	high4 := archsimd.LoadUint64x8(&transposeIndices[5])
 	var r0 archsimd.Float64x8
 	var r1 archsimd.Float64x8
 	var r2 archsimd.Float64x8
@@ -1411,6 +1422,7 @@ func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buc
 	var r5 archsimd.Float64x8
 	var r6 archsimd.Float64x8
 	var r7 archsimd.Float64x8
+	var low, high archsimd.Uint64x8
 	var upper archsimd.Float64x8
 	r0 = archsimd.LoadFloat64x8((*[8]float64)(buckets[0][0:]))
 	r1 = archsimd.LoadFloat64x8((*[8]float64)(buckets[1][0:]))
@@ -1420,18 +1432,21 @@ func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buc
 	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][0:]))
 	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][0:]))
 	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][0:]))
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	upper = r0.Add(c[1]).Sub(c[1])
 	p[0], p[1] = r0.Sub(upper), upper
 	upper = r1.Add(c[3]).Sub(c[3])
@@ -1456,18 +1471,21 @@ func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buc
 	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][8:]))
 	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][8:]))
 	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][8:]))
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	upper = r0.Add(c[5]).Sub(c[5])
 	p[16], p[17] = r0.Sub(upper), upper
 	upper = r1.Add(c[7]).Sub(c[7])
@@ -1492,18 +1510,21 @@ func gatherBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buc
 	r5 = archsimd.LoadFloat64x8((*[8]float64)(buckets[5][16:]))
 	r6 = archsimd.LoadFloat64x8((*[8]float64)(buckets[6][16:]))
 	r7 = archsimd.LoadFloat64x8((*[8]float64)(buckets[7][16:]))
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	upper = r0.Add(c[9]).Sub(c[9])
 	p[32], p[33] = r0.Sub(upper), upper
 	upper = r1.Add(c[11]).Sub(c[11])
@@ -1641,12 +1662,6 @@ func (p *vectorPoint) scatterBuckets(buckets *[laneCount]*bucket) {
 
 func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, buckets []*bucket) {
 	_ = buckets[7]
-	low1 := archsimd.LoadUint64x8(&transposeIndices[0])
-	high1 := archsimd.LoadUint64x8(&transposeIndices[1])
-	low2 := archsimd.LoadUint64x8(&transposeIndices[2])
-	high2 := archsimd.LoadUint64x8(&transposeIndices[3])
-	low4 := archsimd.LoadUint64x8(&transposeIndices[4])
-	high4 := archsimd.LoadUint64x8(&transposeIndices[5])
 	var r0 archsimd.Float64x8
 	var r1 archsimd.Float64x8
 	var r2 archsimd.Float64x8
@@ -1655,6 +1670,7 @@ func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, bu
 	var r5 archsimd.Float64x8
 	var r6 archsimd.Float64x8
 	var r7 archsimd.Float64x8
+	var low, high archsimd.Uint64x8
 	r0 = p[0].Add(p[1])
 	r1 = p[2].Add(p[3])
 	r2 = p[4].Add(p[5])
@@ -1663,18 +1679,21 @@ func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, bu
 	r5 = p[10].Add(p[11])
 	r6 = p[12].Add(p[13])
 	r7 = p[14].Add(p[15])
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	r0.Store((*[8]float64)(buckets[0][0:]))
 	r1.Store((*[8]float64)(buckets[1][0:]))
 	r2.Store((*[8]float64)(buckets[2][0:]))
@@ -1691,18 +1710,21 @@ func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, bu
 	r5 = p[26].Add(p[27])
 	r6 = p[28].Add(p[29])
 	r7 = p[30].Add(p[31])
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	r0.Store((*[8]float64)(buckets[0][8:]))
 	r1.Store((*[8]float64)(buckets[1][8:]))
 	r2.Store((*[8]float64)(buckets[2][8:]))
@@ -1719,18 +1741,21 @@ func scatterBucketsWide(p *[48]archsimd.Float64x8, c *[34]archsimd.Float64x8, bu
 	r5 = p[42].Add(p[43])
 	r6 = p[44].Add(p[45])
 	r7 = p[46].Add(p[47])
-	r0, r1 = r0.ConcatPermute(r1, low1), r0.ConcatPermute(r1, high1)
-	r2, r3 = r2.ConcatPermute(r3, low1), r2.ConcatPermute(r3, high1)
-	r4, r5 = r4.ConcatPermute(r5, low1), r4.ConcatPermute(r5, high1)
-	r6, r7 = r6.ConcatPermute(r7, low1), r6.ConcatPermute(r7, high1)
-	r0, r2 = r0.ConcatPermute(r2, low2), r0.ConcatPermute(r2, high2)
-	r1, r3 = r1.ConcatPermute(r3, low2), r1.ConcatPermute(r3, high2)
-	r4, r6 = r4.ConcatPermute(r6, low2), r4.ConcatPermute(r6, high2)
-	r5, r7 = r5.ConcatPermute(r7, low2), r5.ConcatPermute(r7, high2)
-	r0, r4 = r0.ConcatPermute(r4, low4), r0.ConcatPermute(r4, high4)
-	r1, r5 = r1.ConcatPermute(r5, low4), r1.ConcatPermute(r5, high4)
-	r2, r6 = r2.ConcatPermute(r6, low4), r2.ConcatPermute(r6, high4)
-	r3, r7 = r3.ConcatPermute(r7, low4), r3.ConcatPermute(r7, high4)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[0]), archsimd.LoadUint64x8(&transposeIndices[1])
+	r0, r1 = r0.ConcatPermute(r1, low), r0.ConcatPermute(r1, high)
+	r2, r3 = r2.ConcatPermute(r3, low), r2.ConcatPermute(r3, high)
+	r4, r5 = r4.ConcatPermute(r5, low), r4.ConcatPermute(r5, high)
+	r6, r7 = r6.ConcatPermute(r7, low), r6.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[2]), archsimd.LoadUint64x8(&transposeIndices[3])
+	r0, r2 = r0.ConcatPermute(r2, low), r0.ConcatPermute(r2, high)
+	r1, r3 = r1.ConcatPermute(r3, low), r1.ConcatPermute(r3, high)
+	r4, r6 = r4.ConcatPermute(r6, low), r4.ConcatPermute(r6, high)
+	r5, r7 = r5.ConcatPermute(r7, low), r5.ConcatPermute(r7, high)
+	low, high = archsimd.LoadUint64x8(&transposeIndices[4]), archsimd.LoadUint64x8(&transposeIndices[5])
+	r0, r4 = r0.ConcatPermute(r4, low), r0.ConcatPermute(r4, high)
+	r1, r5 = r1.ConcatPermute(r5, low), r1.ConcatPermute(r5, high)
+	r2, r6 = r2.ConcatPermute(r6, low), r2.ConcatPermute(r6, high)
+	r3, r7 = r3.ConcatPermute(r7, low), r3.ConcatPermute(r7, high)
 	r0.Store((*[8]float64)(buckets[0][16:]))
 	r1.Store((*[8]float64)(buckets[1][16:]))
 	r2.Store((*[8]float64)(buckets[2][16:]))
