@@ -16,6 +16,11 @@ const (
 	// budgetBytesPerTransfer applies to the transfers of recent slots; it exceeds the minimum from 50,000.
 	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 10
+	// A slot's transfers above quietSlotTransfers each add headroomBytesPerTransfer, up to maxLoadHeadroomBytes. That exceeds
+	// their garbage, so GOGC paces a busy node, and the runtime returns no page that the next segment would fault in again.
+	quietSlotTransfers       = 4096
+	headroomBytesPerTransfer = 3 << 10
+	maxLoadHeadroomBytes     = 128 << 20
 	// startHeadroomPercent applies until the first import. A heap that grows with 10% marks its final size eleven times.
 	startHeadroomPercent = 30
 	// The live heap above largeHeapBytes is a large state, and gets largeHeadroomPercent more. Marking it takes
@@ -27,7 +32,8 @@ const (
 // chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
 func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes, headroomPercent uint64) uint64 {
 	headroomBytes := (liveBytes*headroomPercent + (max(liveBytes, largeHeapBytes)-largeHeapBytes)*largeHeadroomPercent) / 100
-	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes+headroomBytes)
+	loadHeadroomBytes := min(headroomBytesPerTransfer*(max(blockTransferCount, quietSlotTransfers)-quietSlotTransfers), maxLoadHeadroomBytes)
+	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes+max(headroomBytes, loadHeadroomBytes))
 }
 
 // runAfterEachCollection calls step now and after each garbage collection, until it returns false.
