@@ -155,7 +155,9 @@ func (c *Core) updateAgreement(usable []*connection) {
 }
 
 // findAgreedOffer returns the preferred one of the agreed offers that are eligible, with the nodes that agree on it, or nil.
-func (c *Core) findAgreedOffer(isEligible func(*direct.Offer) bool, isPreferred func(header, other *types.BlockHeader) bool) (best *direct.Offer, bestWitnesses []*connection) {
+func (c *Core) findAgreedOffer(
+	isEligible func(*direct.Offer) bool, isPreferred func(header, other *types.BlockHeader) bool,
+) (best *direct.Offer, bestWitnesses []*connection) {
 	usable := c.listUsableConnections()
 	for _, conn := range usable {
 		for _, reported := range conn.reports {

@@ -23,7 +23,9 @@ func TestRoundOfHalfASlotIsFollowedByASegment(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.advanceTo(streamingSlot, testSlotMs/2-testRoundMs)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
-	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs/2 - requestMarginMs})
+	h.requireLastRequest(0, direct.SegmentRequest{
+		Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs/2 - requestMarginMs,
+	})
 }
 
 func TestLockOnAnInitialSegmentEndsBeforeItsSlot(t *testing.T) {

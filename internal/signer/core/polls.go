@@ -110,7 +110,9 @@ func (c *Core) getNextPoll(position types.Position) (dueMs int64, round uint64) 
 }
 
 func (c *Core) startPoll(position types.Position, round uint64) {
-	attempt := types.Attempt{Slot: position.GetSlot(), Round: round, View: position.GetView(), GroupID: c.config.GroupID, Parent: types.BlockID(c.pacing.highest.BlockID)}
+	attempt := types.Attempt{
+		Slot: position.GetSlot(), Round: round, View: position.GetView(), GroupID: c.config.GroupID, Parent: types.BlockID(c.pacing.highest.BlockID),
+	}
 	c.ownPoll = ownPoll{Attempt: attempt, startTimeMs: c.now.MonotonicMs, answers: map[uint64]types.WeightedAnswer{}}
 	c.logger.Info("polling the signers", "slot", attempt.Slot, "view", attempt.View, "round", attempt.Round)
 	c.sendMessage(&direct.Poll{Attempt: attempt}, c.listUsableConnections()...)
