@@ -34,6 +34,6 @@ The first two came from reading the rule while choosing the model's states, and 
 
 **The simulator** has a new profile, `backups`, for the clients' real relays. A twelfth remainder would have changed every seed's profile, and 12 shares a factor with the three topologies, so it has its own range of seeds. Its delays are at most 50 ms: with the usual 200, an echo, a poll and a view change need most of a slot (computed, not run).
 
-Its first check was wrong twice: it expected a view change after view 3, and one from a group that had already signed in the slot. A third failure was real. A `BuildResponse` names only a position, so a backup took the empty answers to its replaced requests for those to its new one, and asked no further node (1683). The model node had answered as soon as finality removed a request's parent; it now leaves that request open.
+Its first check was wrong twice: it expected a view change after view 3, and one from a group that had already signed in the slot. A third failure was real. A `BuildResponse` names only a position, so a backup took the empty answers to its replaced requests for those to its new one, and asked no further node (1683). It first showed with the model node, and we took it for an artefact of that node, which answers as soon as finality removes a request's parent. Then one of 27 seeds of teal lost a slot in the same way (seed 1,000,000,028). The signer is fixed, and that seed passes.
 
 With polls, the planted defect `ignores pauses` was no longer caught in its eight seeds. The model also leaves the ready state when its peers' statuses are old, which hid the defect unless a node with signers handled its backlog before its timer. That had happened in one seed by chance. The defect now disables both.

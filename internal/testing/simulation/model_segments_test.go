@@ -27,8 +27,6 @@ type modelSegmentRequest struct {
 	// dueMs is wait_ms after a transfer became includable, or 0 before that.
 	dueMs        int64
 	isBuiltEmpty bool
-	// hadParent keeps the request open after finality has removed its parent, until it is replaced or times out.
-	hadParent bool
 }
 
 // sendSegmentStatus reports no importing_position, since an import takes no time.
@@ -88,13 +86,9 @@ func (m *model) findCertificate(certified consensus.Snapshot) (types.Certificate
 // buildSegment is SEGMENT-BUILD-1.
 func (m *model) buildSegment(signer *modelSigner, request *modelSegmentRequest) (proposals []types.Proposal, isAnswered bool) {
 	parent, hasParent := m.store.FindBlock(request.ParentRoot)
-	if m.state != Ready || m.getMonotonicMs() >= request.deadlineMs {
+	if m.state != Ready || !hasParent || m.getMonotonicMs() >= request.deadlineMs {
 		return nil, true
 	}
-	if !hasParent {
-		return nil, !request.hadParent
-	}
-	request.hadParent = true
 	core, slot := &parent.State.Core, request.Position.GetSlot()
 	if core.Position.GetSlot() == slot && core.SlotSegmentCount >= core.GetSegmentLimit(m.store.Config) {
 		return nil, true
