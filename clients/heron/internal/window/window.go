@@ -103,7 +103,9 @@ func (w *Window) Set(ringIndex int, entry types.WindowEntry) {
 
 // Commit hashes the changed entries, and makes the version immutable.
 func (w *Window) Commit() {
-	var groups, leaves, branches, top levelHasher
+	levels := hasherPool.Get().(*[4]levelHasher)
+	defer hasherPool.Put(levels)
+	groups, leaves, branches, top := &levels[0], &levels[1], &levels[2], &levels[3]
 	for branchDigit, b := range w.branches {
 		if w.dirtyGroups[branchDigit] == [fanout]uint8{} {
 			continue
@@ -117,7 +119,7 @@ func (w *Window) Commit() {
 		}
 	}
 	top.addNode(&w.roots, &w.root)
-	for _, level := range []*levelHasher{&groups, &leaves, &branches, &top} {
+	for _, level := range []*levelHasher{groups, leaves, branches, top} {
 		level.hashNodes()
 	}
 	w.dirtyGroups = [fanout][fanout]uint8{}
@@ -144,6 +146,9 @@ type levelHasher struct {
 	outputs []*ssz.Hash
 }
 
+// hasherPool keeps the buffers of a window's four levels, since each segment commits a window for most members.
+var hasherPool = sync.Pool{New: func() any { return new([4]levelHasher) }}
+
 func (h *levelHasher) addNode(input *[fanout]ssz.Hash, output *ssz.Hash) {
 	h.inputs, h.outputs = append(h.inputs, input), append(h.outputs, output)
 }
@@ -166,4 +171,7 @@ func (h *levelHasher) hashNodes() {
 	for index, root := range ssz.HashLayer(ssz.HashLayer(ssz.HashLayer(h.nodes))) {
 		*h.outputs[index] = root
 	}
+	clear(h.inputs)
+	clear(h.outputs)
+	h.nodes, h.inputs, h.outputs = h.nodes[:0], h.inputs[:0], h.outputs[:0]
 }
