@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -86,6 +87,15 @@ func (r *round) insertClaim(claim *term) {
 		return cmp.Or(cmp.Compare(r.claims[i].weight, claim.weight), cmp.Compare(r.claims[i].commitWeight, claim.commitWeight)) < 0
 	})
 	r.claims = slices.Insert(r.claims, index, claim)
+	if r.claimedSigners == nil {
+		r.claimedSigners = ssz.NewBitlist(len(r.committee.Entries))
+	}
+	for signer := range claim.signers.Indices() {
+		if !r.claimedSigners.Has(signer) {
+			r.claimedSigners.Set(signer)
+			r.claimedStake += r.committee.GetActiveStake(signer)
+		}
+	}
 }
 
 // replaceClaim makes sum the origin's claim for sum's member. Claims are kept by origin, so that a
@@ -100,10 +110,13 @@ func (r *round) replaceClaim(origin Origin, sum *term) {
 
 // combineClaims returns the verified sum of the best disjoint claims, or nil if they are no quorum (GRID-COLLECT-1).
 func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
+	if activeTotal, _ := r.committee.GetTotalStakes(); !state.IsTwoThirds(r.claimedStake, activeTotal) { // Most claims end here.
+		return nil
+	}
 	for {
 		bitCount := len(r.committee.Entries)
 		signers, commitSigners := ssz.NewBitlist(bitCount), ssz.NewBitlist(bitCount)
-		taken := make([]*term, 0, 64) // Most calls find no quorum, and keep this on the stack.
+		taken := make([]*term, 0, len(r.claims))
 		for _, claim := range r.claims {
 			if signers.CountCommon(claim.signers) == 0 {
 				signers.Merge(claim.signers)
@@ -115,8 +128,7 @@ func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
 			return nil
 		}
 		if r.combined == nil || !slices.Equal(taken, r.combinedClaims) {
-			claims := append([]*term(nil), taken...)
-			r.combined, r.combinedClaims = p.addAndVerify(r, claims), claims
+			r.combined, r.combinedClaims = p.addAndVerify(r, taken), taken
 		}
 		if r.combined != nil {
 			return r.combined

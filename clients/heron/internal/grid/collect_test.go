@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -65,4 +66,20 @@ func TestCopyOfASumOutlastsItsOriginal(t *testing.T) {
 	}
 	collector.results = collector.TakeActions().Results
 	g.checkCertified(t, 0)
+}
+
+// GRID-VERIFY-1: a vote's point is parsed at the flush, which then goes out without it.
+func TestOwnVoteOffTheCurveIsDroppedAtTheFlush(t *testing.T) {
+	g := newTestGrid(t)
+	g.data.Position = types.NewSegmentPosition(1, 0, 2)
+	p, damaged := g.nodes[0], g.MakeVote(g.data, 6)
+	damaged.Signature[191]++
+	fixture.CheckError(t, p.HandleFrame(getLinkOrigin(6).Key, wire.NewFrame(wire.KindVote, damaged)))
+	fixture.CheckError(t, p.HandleFrame(getLinkOrigin(12).Key, wire.NewFrame(wire.KindVote, g.MakeVote(g.data, 12))))
+	g.submitVote(t, 0)
+	r, actions := p.findRound(&g.data), p.TakeActions()
+	if signers := slices.Collect(r.flushed.signers.Indices()); !slices.Equal(signers, []int{0, 12}) || !p.verifyTerm(r, r.flushed) ||
+		len(actions.InvalidVotes) != 1 || len(actions.Bans) != 0 || !p.isCautious() {
+		t.Fatalf("the sum has signers=%v with actions=%+v, expected a valid one of 0 and 12, one invalid vote, no ban and caution", signers, actions)
+	}
 }

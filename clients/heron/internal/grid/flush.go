@@ -30,9 +30,11 @@ func (p *Pool) sumOwnVotes(r *round) *term {
 
 // addOwnVotes returns the sum of the counted own votes, or nil if there are none, and makes it the own member's claim.
 func (p *Pool) addOwnVotes(r *round) *term {
-	if r.ownSum == nil && len(r.votes) > 0 {
-		r.ownSum = addTerms(r, r.votes)
-		r.replaceClaim(p.Self, r.ownSum)
+	for r.ownSum == nil && len(r.votes) > 0 {
+		if p.parseOrRejectTerms(r, r.votes) {
+			r.ownSum = addTerms(r, r.votes)
+			r.replaceClaim(p.Self, r.ownSum)
+		}
 	}
 	return r.ownSum
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -83,6 +84,9 @@ type round struct {
 
 	// claims is in the order of GRID-COLLECT-1.
 	claims []*term
+	// claimedSigners has the groups of every claim that the round has had, and claimedStake their stake in the active set.
+	claimedSigners ssz.Bitlist
+	claimedStake   uint64
 	// combined, if set, is the verified sum of combinedClaims.
 	combined         *term
 	combinedClaims   []*term

@@ -14,7 +14,7 @@ import (
 // part is the votes of a term that have one value of commit.
 type part struct {
 	bits ssz.Bitlist
-	// signature is nil in a claim until parseSignatures.
+	// signature is nil in a received term until parseSignatures.
 	signature *bls.Signature
 }
 
@@ -35,7 +35,7 @@ type term struct {
 	arrivedAt time.Duration
 	// vote is set for a single vote.
 	vote *wire.PointVote
-	// received is set for a link's sum or certificate. Most claims are never added, so their points are parsed only on demand.
+	// received is set for a link's sum or certificate.
 	received *wire.PointCertificate
 }
 
@@ -73,27 +73,40 @@ func newReceivedTerm(r *round, votes *wire.PointCertificate) *term {
 	return t
 }
 
-// parseSignatures reports whether both signatures are points of the curve.
+// parseSignatures reports whether both signatures are points of the curve. Most claims are never added, and a
+// call of C for each arriving vote would wake the runtime's monitor thread, so points are parsed only on demand.
 func (t *term) parseSignatures() bool {
-	if t.commit.signature == nil {
+	switch {
+	case t.commit.signature != nil:
+	case t.vote == nil:
 		t.commit.signature, t.plain.signature = bls.ParsePoint(&t.received.Commit.Signature), bls.ParsePoint(&t.received.Plain.Signature)
+	case t.vote.Vote.Commit:
+		t.commit.signature, t.plain.signature = bls.ParsePoint(&t.vote.Signature), new(bls.Signature)
+	default:
+		t.commit.signature, t.plain.signature = new(bls.Signature), bls.ParsePoint(&t.vote.Signature)
 	}
 	return t.commit.signature != nil && t.plain.signature != nil
 }
 
-func parseVote(r *round, vote *wire.PointVote, committeeIndex int) (*term, error) {
-	bitCount := len(r.committee.Entries)
-	commit, plain := part{ssz.NewBitlist(bitCount), bls.ParsePoint(&vote.Signature)}, part{ssz.NewBitlist(bitCount), new(bls.Signature)}
-	if commit.signature == nil {
-		return nil, newSignatureViolation(r)
+// parseOrRejectTerms reports whether all of terms are parsed. Otherwise it has dropped one, and penalized its origins.
+func (p *Pool) parseOrRejectTerms(r *round, terms []*term) bool {
+	index := slices.IndexFunc(terms, func(t *term) bool { return !t.parseSignatures() })
+	if index >= 0 {
+		p.rejectTerm(r, terms[index])
 	}
+	return index < 0
+}
+
+func newVoteTerm(r *round, vote *wire.PointVote, committeeIndex int) *term {
+	bitCount := len(r.committee.Entries)
+	commit, plain := part{bits: ssz.NewBitlist(bitCount)}, part{bits: ssz.NewBitlist(bitCount)}
 	commit.bits.Set(committeeIndex)
 	if !vote.Vote.Commit {
 		commit, plain = plain, commit
 	}
 	t := newTerm(r, commit, plain)
 	t.vote = vote
-	return t, nil
+	return t
 }
 
 // addTerms returns the sum of at least one term. Their signatures are parsed, and their signers are disjoint.
@@ -127,11 +140,8 @@ func (p *Pool) verifyTerm(r *round, t *term) bool {
 // addAndVerify returns the verified sum of terms. If the sum fails, it drops at least one invalid
 // term, bans its origins and returns nil (GRID-VERIFY-1).
 func (p *Pool) addAndVerify(r *round, terms []*term) *term {
-	for _, t := range terms {
-		if !t.parseSignatures() {
-			p.rejectTerm(r, t)
-			return nil
-		}
+	if !p.parseOrRejectTerms(r, terms) {
+		return nil
 	}
 	sum := addTerms(r, terms)
 	if p.verifyTerm(r, sum) {

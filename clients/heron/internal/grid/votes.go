@@ -130,11 +130,7 @@ func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committee
 		p.addOrigin(t, origin)
 		return t
 	}
-	t, err := parseVote(r, vote, committeeIndex)
-	if err != nil {
-		p.penalizeInvalid(r, origin, vote)
-		return nil
-	}
+	t = newVoteTerm(r, vote, committeeIndex)
 	t.arrivedAt, r.hasKeptVote = p.getNow(), true
 	p.addOrigin(t, origin)
 	copies[vote.GroupID] = append(copies[vote.GroupID], t)

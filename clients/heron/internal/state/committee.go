@@ -92,6 +92,9 @@ func (c *Committee) GetGroupStakes(groupID uint64) (active, pending uint64) {
 	return 0, 0
 }
 
+// GetActiveStake returns the stake of entry index in the active set, or 0.
+func (c *Committee) GetActiveStake(index int) uint64 { return c.weights[index][0] }
+
 // GetTotalStakes returns the stake of each set.
 func (c *Committee) GetTotalStakes() (active, pending uint64) {
 	return c.totalWeights[0], c.totalWeights[1]
