@@ -33,6 +33,7 @@ var optInReproductions = []reproduction{
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
 	{"861", "unread_backlog", testUnreadBacklog},
 	{"985", "no_inbound_proposer", newScenarioTest("scenarios/known-bugs/no-inbound-proposer.yaml", "finality_p99_seconds")},
+	{"1069", "slow_quorum", newScenarioTest("scenarios/known-bugs/slow-quorum.yaml", "finality_p99_seconds")},
 }
 
 func TestKnownBugs(t *testing.T) {

@@ -1,4 +1,5 @@
-# A fifth of the members are lost, and another fifth vote late, so every quorum needs some of those (bug 1069).
+# Bug 1069: a fifth of the members are lost, and another fifth vote late, so every quorum needs some of those.
+# No slot is lost, but proposers take the slow rounds for a lack of CPU time, and make two segments a slot.
 network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32}
 slots: 26
 load: {rate: 333}
