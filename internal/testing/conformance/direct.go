@@ -180,6 +180,11 @@ type directServer struct {
 
 // startDirectServer opens the direct port of a peer, and writes its address into options.Hello.
 func (h *harness) startDirectServer(options testpeer.Options) *directServer {
+	return h.startDelayedDirectServer(options, func(*net.TCPConn) {})
+}
+
+// startDelayedDirectServer is startDirectServer that calls beforeReading after each handshake.
+func (h *harness) startDelayedDirectServer(options testpeer.Options, beforeReading func(*net.TCPConn)) *directServer {
 	server := &directServer{key: ed25519.GetPublicKey(options.Key)}
 	var identity atomic.Pointer[direct.Identity]
 	server.address = h.openPort(func(socket net.Conn) {
@@ -191,6 +196,7 @@ func (h *harness) startDirectServer(options testpeer.Options) *directServer {
 		server.mutex.Lock()
 		server.clients = append(server.clients, client)
 		server.mutex.Unlock()
+		beforeReading(socket.(*net.TCPConn))
 		client.receiveAll() // It ends when the node is stopped.
 		conn.Close()
 	})

@@ -52,7 +52,7 @@ func getCases() []testCase {
 	return slices.Concat(getHostileCases(), getLibraryCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getPollCases(),
 		getLedgerCases(), getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(),
 		getBroadcastCases(), getSessionCases(), getRequestCases(), getGossipCases(),
-		getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())
+		getForwardingCases(), getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())
 }
 
 // GetCaseNames returns the names of all cases, sorted.
