@@ -53,6 +53,22 @@ func HashMessage(data []byte) *Message {
 // SumPublicKeys adds keys, which must not be empty.
 func SumPublicKeys(keys []PublicKey) *PublicKey { return blst.P1Affines(keys).Add().ToAffine() }
 
+// CombinePublicKeys returns the sum of added, which must not be empty, less that of subtracted.
+func CombinePublicKeys(added, subtracted []*PublicKey) *PublicKey {
+	computeSum := func(keys []*PublicKey) *blst.P1 {
+		points := make(blst.P1Affines, len(keys))
+		for index, key := range keys {
+			points[index] = *key
+		}
+		return points.Add()
+	}
+	sum := computeSum(added)
+	if len(subtracted) > 0 {
+		sum.SubAssign(computeSum(subtracted))
+	}
+	return sum.ToAffine()
+}
+
 // SumSignatures adds signatures, which must not be empty.
 func SumSignatures(signatures []Signature) *Signature {
 	return blst.P2Affines(signatures).Add().ToAffine()

@@ -14,8 +14,8 @@ const memberKeyCacheEntries = 4
 // memberKeys describes one member's entries of a committee.
 type memberKeys struct {
 	indices []int
-	// getSum returns the sum of their keys, or nil if one is invalid.
-	getSum func() *bls.PublicKey
+	// loadKeys returns their keys, with nil for an invalid one, and their sum, or nil if one is invalid.
+	loadKeys func() (keys []*bls.PublicKey, sum *bls.PublicKey)
 }
 
 func (v *Verifier) loadMemberKeys(committee *Committee) []*memberKeys {
@@ -27,12 +27,7 @@ func (v *Verifier) loadMemberKeys(committee *Committee) []*memberKeys {
 	for index, entry := range committee.Entries {
 		if byMember[entry.Member] == nil {
 			added := new(memberKeys)
-			added.getSum = sync.OnceValue(func() *bls.PublicKey {
-				if keys, areValid := v.appendKeys(nil, committee, added.indices, func(int) bool { return true }); areValid {
-					return bls.SumPublicKeys(keys)
-				}
-				return nil
-			})
+			added.loadKeys = sync.OnceValues(func() ([]*bls.PublicKey, *bls.PublicKey) { return v.parseKeys(committee, added.indices) })
 			byMember[entry.Member], members = added, append(members, added)
 		}
 		byMember[entry.Member].indices = append(byMember[entry.Member].indices, index)
@@ -41,47 +36,52 @@ func (v *Verifier) loadMemberKeys(committee *Committee) []*memberKeys {
 	return members
 }
 
-// appendKeys appends the keys of the entries at those of indices for which isSelected is true.
-func (v *Verifier) appendKeys(keys []bls.PublicKey, committee *Committee, indices []int, isSelected func(int) bool) (_ []bls.PublicKey, areValid bool) {
+func (v *Verifier) parseKeys(committee *Committee, indices []int) (keys []*bls.PublicKey, sum *bls.PublicKey) {
 	for _, index := range indices {
-		if !isSelected(index) {
-			continue
-		}
-		key := v.ParseKey(&committee.Entries[index].PublicKey)
-		if key == nil {
-			return nil, false
-		}
-		keys = append(keys, *key)
+		keys = append(keys, v.ParseKey(&committee.Entries[index].PublicKey))
 	}
-	return keys, true
+	if slices.Contains(keys, nil) {
+		return keys, nil
+	}
+	return keys, bls.CombinePublicKeys(keys, nil)
 }
 
 // CacheKeys parses and adds a committee's keys, which would otherwise delay its first certificates.
 func (v *Verifier) CacheKeys(committee *Committee) {
 	for _, member := range v.loadMemberKeys(committee) {
-		member.getSum()
+		member.loadKeys()
 	}
 }
 
 // SumKeys returns the sum of the keys of the set bits, or nil if there is none or one is invalid. A certificate mostly has
-// all or none of a member's groups, so it takes about one addition for each member.
+// nearly all or none of a member's groups, so the absent ones are subtracted from the member's sum.
 func (v *Verifier) SumKeys(committee *Committee, bits ssz.Bitlist) *bls.PublicKey {
-	if bits.Count() == 0 {
+	var added, subtracted []*bls.PublicKey
+	for _, member := range v.loadMemberKeys(committee) {
+		presentCount := 0
+		for _, index := range member.indices {
+			if bits.Get(index) {
+				presentCount++
+			}
+		}
+		if presentCount == 0 {
+			continue
+		}
+		keys, sum := member.loadKeys()
+		isSubtracting := sum != nil && 2*presentCount > len(keys)
+		if isSubtracting {
+			added = append(added, sum)
+		}
+		for position, index := range member.indices {
+			if isPresent := bits.Get(index); isPresent && !isSubtracting {
+				added = append(added, keys[position])
+			} else if !isPresent && isSubtracting {
+				subtracted = append(subtracted, keys[position])
+			}
+		}
+	}
+	if len(added) == 0 || slices.Contains(added, nil) {
 		return nil
 	}
-	members, areValid := v.loadMemberKeys(committee), true
-	keys := make([]bls.PublicKey, 0, len(members))
-	for _, member := range members {
-		if slices.ContainsFunc(member.indices, func(index int) bool { return !bits.Get(index) }) {
-			keys, areValid = v.appendKeys(keys, committee, member.indices, bits.Get)
-		} else if sum := member.getSum(); sum != nil {
-			keys = append(keys, *sum)
-		} else {
-			areValid = false
-		}
-		if !areValid {
-			return nil
-		}
-	}
-	return bls.SumPublicKeys(keys)
+	return bls.CombinePublicKeys(added, subtracted)
 }

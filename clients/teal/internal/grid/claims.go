@@ -55,7 +55,17 @@ func (p *Pool) newVoteClaim(current *round, kept *vote, index int) *claim {
 }
 
 func (r *round) replaceClaim(added *claim, isReplaced func(*claim) bool) {
-	r.claims, r.hasNewClaim = append(slices.DeleteFunc(r.claims, isReplaced), added), true
+	r.claims = slices.DeleteFunc(r.claims, isReplaced)
+	r.addClaim(added)
+}
+
+func (r *round) addClaim(added *claim) {
+	r.claims, r.hasNewClaim = append(r.claims, added), true
+	if r.claimedSigners == nil {
+		r.claimedSigners = ssz.NewBitlist(len(r.voters.Entries))
+	}
+	r.claimedSigners.SetAll(added.Votes.Commit.Bits)
+	r.claimedSigners.SetAll(added.Votes.Plain.Bits)
 }
 
 func (r *round) replaceOwnClaim(added *claim) {
@@ -130,7 +140,7 @@ func (p *Pool) relayRepairSum(current *round, received *claim) {
 // selectClaims returns the disjoint claims that GRID-COLLECT-1 takes, and the certificate that they
 // would give. Members have no group in common, so one order serves for all.
 func (r *round) selectClaims() (taken []*claim, level certificateLevel) {
-	if 3*sumWeights(r.claims) < 2*r.voters.GetActiveStake() {
+	if !r.voters.IsQuorum(r.claimedSigners) {
 		return nil, levelNone
 	}
 	ordered := slices.Clone(r.claims)

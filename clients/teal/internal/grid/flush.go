@@ -82,8 +82,11 @@ func listLatestVotes(rounds []*round, end types.Position) (expected []*claim) {
 func (p *Pool) hasExpectedVotes(current *round) bool {
 	expected := p.listExpectedVotes(current)
 	return len(expected) > 0 && !slices.ContainsFunc(expected, func(earlier *claim) bool {
+		if slices.ContainsFunc(current.ownVotes, func(counted *claim) bool { return counted.vote.GroupID == earlier.vote.GroupID }) {
+			return false
+		}
 		_, canVote := current.voters.FindIndex(earlier.vote.GroupID)
-		return canVote && !slices.ContainsFunc(current.ownVotes, func(counted *claim) bool { return counted.vote.GroupID == earlier.vote.GroupID })
+		return canVote
 	})
 }
 

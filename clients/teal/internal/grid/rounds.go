@@ -56,6 +56,8 @@ type round struct {
 	claims                []*claim // In the order of arrival.
 	hasNewClaim, isPolled bool
 	repairedMembers       []uint64
+	// claimedSigners has the bits of every claim so far, dropped ones included. Without a quorum in it, no claims are sorted.
+	claimedSigners ssz.Bitlist
 
 	certificate *wire.PointCertificate
 	level       certificateLevel

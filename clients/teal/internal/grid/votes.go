@@ -61,7 +61,7 @@ func (p *Pool) receiveVote(current *round, origin *Origin, received *wire.PointV
 		current.ownVotes = append(current.ownVotes, p.newVoteClaim(current, kept, index))
 		current.ownSum, current.hasUnflushedVotes = nil, true
 	case !isOwn && !slices.ContainsFunc(current.claims, hasGroup):
-		current.claims, current.hasNewClaim = append(current.claims, p.newVoteClaim(current, kept, index)), true
+		current.addClaim(p.newVoteClaim(current, kept, index))
 	}
 	if origin.IsSigner {
 		p.scheduleRelay(current, kept, isOwn, isCarrier)
