@@ -218,7 +218,9 @@ func (n *Node) GetTimeMs() int64 { return n.Clock() }
 
 // GetPeerClockMs returns the time according to the peers' statuses (NET-STATUS-2).
 func (n *Node) GetPeerClockMs(nowMs int64) int64 {
-	return wire.SampleClocks(n.Host.ListStatuses(), nowMs).ComputePeerClockMs(n.snapshot.Load().HeadSchedule.GetMemberStake, nowMs, n.Network.SlotDurationMs)
+	statuses := n.Host.ListStatuses()
+	defer wire.ReleaseStatusList(statuses)
+	return wire.SampleClocks(statuses, nowMs).ComputePeerClockMs(n.snapshot.Load().HeadSchedule.GetMemberStake, nowMs, n.Network.SlotDurationMs)
 }
 
 // SurveyPeers measures the stakes of NET-STATUS-5 against snapshot and nowMs.

@@ -62,6 +62,7 @@ func (n *Node) isEvaluated(snapshot *Snapshot) bool {
 // deadlines and behindSince are current when the node becomes ready. It requires readinessMutex.
 func (n *Node) findReturnCause(snapshot *Snapshot) string {
 	now, view := time.Now(), n.describeNode(snapshot, nil)
+	defer view.Release()
 	hasMissedTarget, validUntil := n.monitor.ExpireTargets(&view.Head, view.FinalizedHorizon, now)
 	interruption := n.findDelayCause()
 	if hasMissedTarget {
@@ -69,7 +70,7 @@ func (n *Node) findReturnCause(snapshot *Snapshot) string {
 	}
 	view.IsReady, view.IsInterrupted = true, interruption != ""
 	view.BehindMs = uint64(now.Sub(cmp.Or(n.behindSince, now)).Milliseconds())
-	decision := readiness.Decide(view)
+	decision := readiness.Decide(&view.View)
 	n.behindSince = cmp.Or(n.behindSince, now)
 	if !decision.IsBehind {
 		n.behindSince = time.Time{}
@@ -126,8 +127,8 @@ func (n *Node) findDelayCause() string {
 }
 
 // describeNode returns the input of readiness.Decide, without the fields that only one of its two rules reads.
-func (n *Node) describeNode(snapshot *Snapshot, passStatuses map[types.EdKey]wire.Status) *readiness.View {
-	view := &syncer.ViewPeers(&n.Network.Config, snapshot.View, n.Host, passStatuses, n.GetTimeMs()).View
+func (n *Node) describeNode(snapshot *Snapshot, passStatuses map[types.EdKey]wire.Status) *syncer.PeerView {
+	view := syncer.ViewPeers(&n.Network.Config, snapshot.View, n.Host, passStatuses, n.GetTimeMs())
 	view.Member, view.ArePeersConfigured = n.GetHello().GetMember(), n.Chain.ArePeersConfigured()
 	return view
 }

@@ -111,7 +111,7 @@ func (c *ChainService) judgePass(pass syncer.Pass) readiness.Decision {
 		return readiness.Decision{IsReady: c.isReady()}
 	}
 	c.checkPin()
-	view := n.describeNode(snapshot, pass.Statuses)
+	view := &n.describeNode(snapshot, pass.Statuses).View
 	clockSlot := n.Network.GetSlotAt(view.NowMs)
 	// An interrupted pass ends nothing (SYNC-ROUND-4). If no tick has started the new period, publishChanges does.
 	view.IsInterrupted = syncer.IsClockStep(n.lastTickSlot.Load(), clockSlot) || !pass.SyncingSince.Equal(snapshot.StateSince)

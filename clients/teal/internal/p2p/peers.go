@@ -75,14 +75,14 @@ func (h *Host) findMember(id libp2ppeer.ID) (member uint64, isAuthenticated bool
 func (h *Host) ListStatuses() []wire.PeerStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	statuses := make([]wire.PeerStatus, 0, len(h.peers))
-	for _, current := range h.peers {
+	statuses, peers := wire.NewStatusList(len(h.peers)), slices.AppendSeq(make([]*peer, 0, len(h.peers)), maps.Values(h.peers))
+	shuffleItems(peers)
+	for _, current := range peers {
 		if h.hasRecentStatus(current) {
-			current.status.IsLive = h.isLive(current)
+			current.status.IsLive = current.state == peerAuthenticated
 			statuses = append(statuses, current.status)
 		}
 	}
-	shuffleItems(statuses)
 	return statuses
 }
 

@@ -3,6 +3,7 @@ package syncer
 import (
 	"math/bits"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -17,17 +18,24 @@ type PeerView struct {
 	keys []types.EdKey
 }
 
+var peerViews = sync.Pool{New: func() any { return new(PeerView) }}
+
+// Release lets ViewPeers reuse the memory of a view that is no longer referenced. Calling it is optional.
+func (v *PeerView) Release() { peerViews.Put(v) }
+
 // ViewPeers fills the fields of a readiness.View that the chain and the peers decide. passStatuses is nil
 // outside a pass. It takes no lock of the chain or the store.
 func ViewPeers(config *types.Config, view *chain.View, peers Peers, passStatuses map[types.EdKey]wire.Status, nowMs int64) *PeerView {
-	described := &PeerView{View: readiness.View{
+	described := peerViews.Get().(*PeerView)
+	described.keys, described.View = described.keys[:0], readiness.View{
 		Config: config, NowMs: nowMs, Head: view.GetHead().Header, FinalizedHorizon: view.FinalizedHorizon, WaitingHorizon: view.WaitingHorizon,
-		Stakes: view.HeadSchedule.ListMemberStakes(),
-	}}
+		Stakes: view.HeadSchedule.ListMemberStakes(), Peers: described.Peers[:0],
+	}
 	live := slices.DeleteFunc(peers.ListStatuses(), func(status wire.PeerStatus) bool { return !status.IsLive })
 	statuses := append(live, peers.ListSilentStatuses()...)
-	described.Peers, described.keys = make([]readiness.Peer, 0, len(statuses)), make([]types.EdKey, 0, len(statuses))
-	for _, status := range statuses {
+	defer wire.ReleaseStatusList(statuses)
+	for index := range statuses {
+		status := &statuses[index]
 		peer := readiness.Peer{
 			Member: status.Member, Client: status.Client, IsLive: status.IsLive, IsEstablished: status.IsEstablished, IsBacked: !status.IsUnbacked,
 			Latest: newReport(view, &status.Status),
@@ -63,6 +71,7 @@ type Survey struct {
 // SurveyPeers compares the authenticated peers with view. It takes no lock of the chain or the store.
 func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMember uint64, nowMs int64) Survey {
 	voters, described := view.HeadSchedule.Committee, ViewPeers(&network.Config, view, peers, nil, nowMs)
+	defer described.Release()
 	survey := Survey{ReachedPeers: map[types.EdKey]uint64{}, TotalStake: voters.GetActiveStake()}
 	liveCounts, currentCounts := map[uint64]uint64{ownMember: 1}, map[uint64]uint64{ownMember: 1}
 	reached, sampled, ahead := map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[uint64]bool{}

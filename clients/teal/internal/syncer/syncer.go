@@ -30,6 +30,7 @@ const (
 
 // Peers is the peer port; see p2p.Host.
 type Peers interface {
+	// ListStatuses returns a list that belongs to the caller.
 	ListStatuses() []wire.PeerStatus
 	ListSilentStatuses() []wire.PeerStatus
 	Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error

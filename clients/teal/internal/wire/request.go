@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -52,6 +54,17 @@ type PeerStatus struct {
 	// ConnectedAt tells the connections of one key apart.
 	ConnectedAt time.Time
 }
+
+// statusLists has released lists. A node lists its peers several times for each segment, which would be most of its garbage.
+var statusLists = sync.Pool{New: func() any { return new([]PeerStatus) }}
+
+// NewStatusList returns an empty list with room for capacity statuses.
+func NewStatusList(capacity int) []PeerStatus {
+	return slices.Grow((*statusLists.Get().(*[]PeerStatus))[:0], capacity)
+}
+
+// ReleaseStatusList lets NewStatusList reuse the memory of a list that is no longer referenced. Calling it is optional.
+func ReleaseStatusList(statuses []PeerStatus) { statusLists.Put(&statuses) }
 
 // liveSlots is how long a status counts (NET-STATUS-1).
 const liveSlots = 4
