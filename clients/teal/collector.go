@@ -20,6 +20,8 @@ const (
 	// slot allocates about ten times its transfers, and a collection costs as much as the import of 2,000 (journal/teal-cpu.md).
 	healthyHeadroomBlockCount = 12
 	maxHealthyHeadroomBytes   = 48 << 20
+	// It is also twice what a collection scans, up to maxHealthyScanHeadroomBytes. That matters with the links of 600 nodes.
+	maxHealthyScanHeadroomBytes = 16 << 20
 	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
 	liveHeadroomDivisor = 8
 	// Free pages may take minFreePageBytes above the heap target, or this share above the heap goal.
@@ -37,7 +39,7 @@ func (s heapSizes) computeHealthyHeadroomBytes() int {
 	if !s.isHealthy {
 		return 0
 	}
-	return min(healthyHeadroomBlockCount*s.block, maxHealthyHeadroomBytes)
+	return max(min(healthyHeadroomBlockCount*s.block, maxHealthyHeadroomBytes), min(2*s.scannable, maxHealthyScanHeadroomBytes))
 }
 
 func (s heapSizes) computeTargetBytes() int {

@@ -32,11 +32,14 @@ func TestMemoryLimitDoesNotLowerHeapGoal(t *testing.T) {
 func TestHighLoadGetsBoundedHeadroomExceptInAStall(t *testing.T) {
 	const mebibyte = 1 << 20
 	for _, test := range []struct {
-		blockBytes  int
-		isHealthy   bool
-		expectedMiB int
-	}{{mebibyte / 4, true, 10}, {2 * mebibyte, true, 24}, {8 * mebibyte, true, 48}, {8 * mebibyte, false, 16}} {
-		sizes := heapSizes{live: 100 * mebibyte, state: 20 * mebibyte, block: test.blockBytes, isHealthy: test.isHealthy}
+		blockBytes, scannableMiB int
+		isHealthy                bool
+		expectedMiB              int
+	}{
+		{mebibyte / 4, 0, true, 10}, {2 * mebibyte, 0, true, 24}, {8 * mebibyte, 0, true, 48}, {8 * mebibyte, 0, false, 16},
+		{0, 7, true, 14}, {0, 12, true, 16}, {0, 12, false, 12},
+	} {
+		sizes := heapSizes{live: 100 * mebibyte, state: 20 * mebibyte, scannable: test.scannableMiB * mebibyte, block: test.blockBytes, isHealthy: test.isHealthy}
 		if actualMiB := computeGCPercent(sizes) - 1; actualMiB != test.expectedMiB {
 			t.Errorf("sizes=%+v: headroom=%d MiB, expected %d", sizes, actualMiB, test.expectedMiB)
 		}
