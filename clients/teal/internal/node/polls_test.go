@@ -85,7 +85,8 @@ func TestPollIsRelayedWhileTheChainIsLocked(t *testing.T) {
 	defer f.Chain.mutex.Unlock()
 	origin := &grid.Origin{Endpoint: signer, IsSigner: true, GroupID: attempt.GroupID}
 	testchain.Check(t, f.polls.receiveFrame(origin, wire.KindPoll, ssz.Encode(&wire.Poll{Attempt: attempt})))
-	testchain.Check(t, f.polls.receiveFrame(origin, wire.KindAnswers, ssz.Encode(&wire.Answers{Attempt: attempt, Answers: []wire.Answer{{GroupID: attempt.GroupID}}})))
+	answers := &wire.Answers{Attempt: attempt, Answers: []wire.Answer{{GroupID: attempt.GroupID}}}
+	testchain.Check(t, f.polls.receiveFrame(origin, wire.KindAnswers, ssz.Encode(answers)))
 	if len(signer.kinds) != 2 || <-signer.kinds != wire.KindPoll || <-signer.kinds != wire.KindTally {
 		t.Error("expected a poll and a tally")
 	}
@@ -191,7 +192,7 @@ func TestAnswersReturnToTheSourceOnceAndInBatches(t *testing.T) {
 		f.deliverAnswers(f.foreignOrigin, 0)
 		time.Sleep(interval - 1)
 		expectGroups("within the interval")
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		expectGroups("after the interval", 2, 0)
 		time.Sleep(interval)
 		f.Votes.CloseLink(f.ownOrigin)

@@ -51,7 +51,8 @@ func TestBlockBeginsWithThePreviewedPartsThatAreStillValid(t *testing.T) {
 		t.Fatalf("previewed parts=%d and selected transfers=%d, expected 2 and all %d", len(previewed.PartRoots), selected.Transfers.Len(), count)
 	}
 	const lowerLimit = types.PartTransfers + 1
-	if selected = f.SelectTransfers(draft, builder.State, types.Root{1}, lowerLimit); !slices.Equal(selected.Transfers, transfers[:lowerLimit*types.TransferSize]) {
+	selected = f.SelectTransfers(draft, builder.State, types.Root{1}, lowerLimit)
+	if !slices.Equal(selected.Transfers, transfers[:lowerLimit*types.TransferSize]) {
 		t.Errorf("selected transfers=%d, expected the first %d", selected.Transfers.Len(), lowerLimit)
 	}
 	builder.Extend(1, state.Candidates{}, transfers[:types.TransferSize])
