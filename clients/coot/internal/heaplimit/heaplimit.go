@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,34 +33,50 @@ const (
 	maxLoadBytes       = 192 << 20
 	// rateWindow is the time constant of the mean allocation rate.
 	rateWindow = 3 * time.Second
+	// With hundreds of connections, collections at that interval still take a fifth of the CPU time. So from minHighRate to
+	// maxHighRate transfers a second the interval rises to highLoadInterval. Their mean over transferWindow stays below that
+	// in the standard load's bursts and bulk file, whose peak memory therefore does not change.
+	minHighRate, maxHighRate = 4000, 6000
+	highLoadInterval         = 8 * time.Second
+	transferWindow           = 10 * time.Second
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
 // isHealthy reports whether finality is current and there is no backlog. It must not block.
-func Start(isHealthy func() bool) {
+func Start(isHealthy func() bool, importedTransfers *atomic.Uint64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustLimit(&limiter{isHealthy: isHealthy})
+		adjustLimit(&limiter{isHealthy: isHealthy, importedTransfers: importedTransfers})
 	}
 }
 
 // limiter is the state between two collections.
 type limiter struct {
-	isHealthy func() bool
-	// allocatedBytes is the runtime's counter at adjustedAt.
-	adjustedAt             time.Time
-	allocatedBytes, excess uint64
-	bytesPerSecond         float64
+	isHealthy         func() bool
+	importedTransfers *atomic.Uint64
+	// allocatedBytes and transferCount are the two counters at adjustedAt.
+	adjustedAt                            time.Time
+	allocatedBytes, transferCount, excess uint64
+	bytesPerSecond, transfersPerSecond    float64
 }
 
 // computeGrowth returns the bytes by which the heap may grow until the next collection.
 func (l *limiter) computeGrowth(liveBytes, allocatedBytes uint64, now time.Time) uint64 {
+	transferCount := l.importedTransfers.Load()
 	if seconds := now.Sub(l.adjustedAt).Seconds(); !l.adjustedAt.IsZero() && seconds > 0 && l.isHealthy() {
 		l.bytesPerSecond += (float64(allocatedBytes-l.allocatedBytes)/seconds - l.bytesPerSecond) * min(1, seconds/rateWindow.Seconds())
+		l.transfersPerSecond += (float64(transferCount-l.transferCount)/seconds - l.transfersPerSecond) * min(1, seconds/transferWindow.Seconds())
 	}
+	l.transferCount = transferCount
 	small := min(liveBytes, largeLiveBytes)
 	l.adjustedAt, l.allocatedBytes, l.excess = now, allocatedBytes, max(liveBytes-small, l.excess-l.excess/excessDecayDivisor)
 	growth := max((small-min(small, baseLiveBytes))/growthDivisor, minGrowthBytes) + 2*l.excess
 	return max(growth, min(uint64(l.bytesPerSecond*collectionInterval.Seconds()), maxLoadBytes))
+}
+
+// getHighLoadGrowth returns the growth that a sustained high load allows, or 0.
+func (l *limiter) getHighLoadGrowth() uint64 {
+	share := min(max((l.transfersPerSecond-minHighRate)/(maxHighRate-minHighRate), 0), 1)
+	return min(uint64(l.bytesPerSecond*share*highLoadInterval.Seconds()), maxLoadBytes)
 }
 
 // GetLiveBytes returns the heap that survived the last collection.
@@ -80,6 +97,10 @@ func adjustLimit(l *limiter) {
 		overhead -= sample.Value.Uint64()
 	}
 	growth := l.computeGrowth(live, samples[3].Value.Uint64(), time.Now())
+	// That growth is left to GOGC, below the limit. At the limit, the runtime returns pages that the next block faults in again.
+	highLoadGrowth := l.getHighLoadGrowth()
+	growth = max(growth, highLoadGrowth*3/2)
+	debug.SetGCPercent(int(max(100, 100*highLoadGrowth/max(live, minGrowthBytes))))
 	floorBytes := min(minFloorBytes+floorBytesPerGoroutine*samples[2].Value.Uint64(), maxFloorBytes)
 	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+growth)))
 	// The object is garbage at once, so its cleanup runs after the next collection.

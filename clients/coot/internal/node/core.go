@@ -115,7 +115,8 @@ type core struct {
 	omissions   omissionState
 	polls       *polls.Relay
 	// echo is that of the current head, or nil.
-	echo atomic.Pointer[pendingEcho]
+	echo              atomic.Pointer[pendingEcho]
+	importedTransfers atomic.Uint64
 	// isStopping is set by handOver.
 	isStopping atomic.Bool
 	// stateChangedAt is the monotonic time at which appliedState was set.

@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	logger.Info("started", "version", options.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", networkFile.GenesisRoot,
 		"head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
 	n.startLoops()
-	heaplimit.Start(n.core.isSteadilyStreaming)
+	heaplimit.Start(n.core.isSteadilyStreaming, &n.core.importedTransfers)
 	detach()
 	<-ctx.Done()
 	logger.Info("stopping")

@@ -65,6 +65,7 @@ func (n *core) noteImportedBlock(block *types.Block) {
 	n.exchange.HandleImport(block)
 	n.reportEquivocation(block.GetSignedHeader())
 	n.metrics.ImportedBlocks.Inc()
+	n.importedTransfers.Add(uint64(len(block.Body.Transfers)))
 	n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
 	n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 }
