@@ -37,9 +37,16 @@ func (r *round) addClaim(sum *term, member uint64, source claimSource) {
 		r.claims = slices.Delete(r.claims, replaced, replaced+1)
 	}
 	added := claim{term: sum, signers: sum.getSigners(), source: source, member: member}
+	if r.claimedSigners == nil {
+		r.claimedSigners = types.NewBits(len(r.committee.Entries))
+	}
 	for _, index := range r.committee.ListMemberEntries(member) {
 		if added.signers.Has(index) {
 			added.weight += r.committee.Entries[index].Stake
+			if !r.claimedSigners.Has(index) {
+				r.claimedSigners.Set(index)
+				r.claimedWeight += r.committee.Entries[index].Stake
+			}
 		}
 		if sum.commit.bits.Has(index) {
 			added.commitWeight += r.committee.Entries[index].Stake
@@ -90,6 +97,9 @@ func (p *Pool) relaySum(current *round, member uint64, sum *term) {
 
 // sumClaims returns the verified sum of the heaviest disjoint claims if it is at least as complete as required, and otherwise nil (GRID-COLLECT-1).
 func (p *Pool) sumClaims(current *round, required completeness) *term {
+	if !current.committee.CanBeQuorum(current.claimedWeight) {
+		return nil
+	}
 	for {
 		var terms []*term
 		var weight uint64

@@ -191,14 +191,13 @@ func (p *Pool) listPreviousVotes(current *round) (votes []*vote) {
 
 // hasExpectedGroups reports whether there was a previous round, and each of its own groups that may still vote has voted.
 func (p *Pool) hasExpectedGroups(current *round, votes []*vote) bool {
-	isPresent := make(map[uint64]bool, len(votes))
-	for _, counted := range votes {
-		isPresent[counted.entry.GroupID] = true
-	}
 	previous := p.listPreviousVotes(current)
 	return len(previous) > 0 && !slices.ContainsFunc(previous, func(expected *vote) bool {
+		if slices.ContainsFunc(votes, func(counted *vote) bool { return counted.entry.GroupID == expected.entry.GroupID }) {
+			return false
+		}
 		_, mayVote := state.FindEntry(current.committee.Entries, expected.entry.GroupID)
-		return mayVote && !isPresent[expected.entry.GroupID]
+		return mayVote
 	})
 }
 

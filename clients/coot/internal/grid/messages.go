@@ -116,7 +116,12 @@ func (p *Pool) admitMessage(received message) error {
 		return p.reportViolation(origin, err)
 	}
 	if p.isActive(current) && len(current.deferred) == 0 {
+		verificationCount := p.verificationCount
 		p.applyMessage(current, &received)
+		// A sum or a certificate makes nothing due unless it has led to a verification.
+		if received.votes != nil && p.verificationCount == verificationCount {
+			return nil
+		}
 	} else if p.reserveBytes(current.slot, origin.Member, p.getEntryBytes()+received.countBitBytes()) {
 		current.deferred = append(current.deferred, received)
 	}

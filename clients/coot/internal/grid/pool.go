@@ -102,6 +102,9 @@ type round struct {
 	flush flushState
 	// claims is in the order of GRID-COLLECT-1.
 	claims []claim
+	// claimedSigners has the groups of all claims so far, also of dropped ones, and claimedWeight their weight.
+	claimedSigners types.Bits
+	claimedWeight  uint64
 	// collected is the latest verified sum of claims, or nil.
 	collected      *term
 	relayedMembers []uint64

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -77,19 +78,20 @@ func isTwoThirds(part, total uint64) bool { return total-part <= part/2 }
 
 // IsQuorum reports whether the signers hold a quorum (SET-2) for a well-formed bitlist.
 func (c *Committee) IsQuorum(signers types.Bits) bool {
-	for _, membership := range []types.Bits{c.isActive, c.isPending} {
-		var signed, total uint64
-		for index := range membership.All {
-			total += c.Entries[index].Stake
-			if signers.Has(index) {
-				signed += c.Entries[index].Stake
+	return isTwoThirds(c.sumStakes(signers, c.isActive), c.GetTotalStake()) &&
+		(len(c.Pending) == 0 || isTwoThirds(c.sumStakes(signers, c.isPending), c.sumStakes(c.isPending, c.isPending)))
+}
+
+// sumStakes returns the stake of the entries that are in both bitlists.
+func (c *Committee) sumStakes(left, right types.Bits) (stake uint64) {
+	for byteIndex := range right {
+		for common := left[byteIndex] & right[byteIndex]; common != 0; common &= common - 1 {
+			if index := 8*byteIndex + bits.TrailingZeros8(common); index < len(c.Entries) {
+				stake += c.Entries[index].Stake
 			}
 		}
-		if !isTwoThirds(signed, total) {
-			return false
-		}
 	}
-	return true
+	return stake
 }
 
 // NewEmptyAggregate returns the aggregate with no signer.
