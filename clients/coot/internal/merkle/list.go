@@ -2,7 +2,10 @@ package merkle
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"runtime"
 	"sync"
+	"unsafe"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 )
@@ -90,6 +93,40 @@ func (l *List[T]) Get(index uint64) *T {
 		return &parent.pages[getChildIndex(index, 4)][index%fanout]
 	}
 	return &l.schema.zero
+}
+
+// PrefetchLength is the most indices that Prefetch takes.
+const PrefetchLength = 64
+
+// Prefetch loads the paths to some elements into the processor's cache. It descends one level for all of them
+// at a time, so that their cache misses overlap. Indices past the end are harmless.
+func (l *List[T]) Prefetch(indices []uint64) {
+	var paths [PrefetchLength]*node[T]
+	var loaded byte
+	if l.length == 0 {
+		return
+	}
+	// Above topHeight, all elements have one path.
+	topHeight := max(4, (bits.Len64(l.length-1)+1)&^1)
+	top := l.findNode(0, topHeight)
+	for position := range indices {
+		paths[position] = top
+	}
+	for height := topHeight; height >= 4; height -= 2 {
+		for position, index := range indices {
+			current := paths[position]
+			if current == nil {
+				continue
+			}
+			loaded += current.roots[0][0] + current.roots[fanout-1][0]
+			if height > 4 {
+				paths[position] = current.nodes[getChildIndex(index, height)]
+			} else if page := current.pages[getChildIndex(index, height)]; page != nil {
+				loaded += *(*byte)(unsafe.Pointer(&page[0])) + *(*byte)(unsafe.Pointer(&page[fanout-1]))
+			}
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // GetSubtreeRoot returns the root of the 2^height elements around index. The height must be even and index below Len.

@@ -57,3 +57,24 @@ func TestEveryVersionKeepsItsElementsAndRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchAcceptsAnyIndexOfAnyList(t *testing.T) {
+	hashNumbers := func(numbers []uint64, _ []uint64, scratch []Chunk) {
+		for index, number := range numbers {
+			scratch[index] = EncodeUint64(number)
+		}
+	}
+	for _, length := range []uint64{0, 1, 4, 16, 17, 64, 65, 256} {
+		editor := new(NewSchema[uint64](8).NewList()).Edit()
+		for range length / 2 {
+			editor.Append(1)
+		}
+		editor.AppendZeros(length - length/2)
+		list := editor.Commit(hashNumbers)
+		expected := list.ComputeRoot()
+		list.Prefetch([]uint64{0, length / 2, length - 1, length, 255, 1 << 40})
+		if actual := list.ComputeRoot(); actual != expected {
+			t.Errorf("length=%d: root=%x after Prefetch, expected %x", length, actual, expected)
+		}
+	}
+}

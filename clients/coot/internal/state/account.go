@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
@@ -56,6 +57,18 @@ func (l *AccountList) fillAccount(account *Account, index uint64) *Account {
 
 func (l *AccountList) getOwner(index uint64) *Owner {
 	return &l.owners[index/slabLength][index%slabLength]
+}
+
+// Prefetch loads at most merkle.PrefetchLength accounts into the processor's cache.
+func (l *AccountList) Prefetch(indices []uint64) {
+	var loaded uint64
+	for _, index := range indices {
+		if index < l.Len() {
+			loaded += l.getOwner(index).Member
+		}
+	}
+	runtime.KeepAlive(loaded)
+	l.ledgers.Prefetch(indices)
 }
 
 // AccountEditor derives a new version of a list. Its embedded list reads the edited accounts.

@@ -3,12 +3,16 @@ package transition
 import (
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
 // applyTransfers checks and executes the block's transfers in order (STF-TRANSFER-1 to STF-TRANSFER-7), except what it leaves to verifyTransfers.
+// The accounts of prefetchLength transfers are loaded together.
+const prefetchLength = merkle.PrefetchLength / 2
+
 func (e *execution) applyTransfers(block *types.Block) error {
 	body, hashes := &block.Body, block.TransferHashes
 	if limit := e.processor.GetBlockLimit(&e.StateCore) - int(e.SlotTransferCount); len(body.Transfers) > limit {
@@ -20,6 +24,9 @@ func (e *execution) applyTransfers(block *types.Block) error {
 	e.countTransfers(len(body.Transfers))
 	checks := make([]verify.TransferCheck, len(body.Transfers))
 	for index := range body.Transfers {
+		if index%prefetchLength == 0 {
+			e.prefetchAccounts(body.Transfers[index:min(index+prefetchLength, len(body.Transfers))])
+		}
 		signed := &body.Transfers[index]
 		sender, result, err := e.applyTransfer(&signed.Transfer, &hashes[index])
 		if err != nil {
@@ -38,6 +45,15 @@ func (e *execution) applyTransfers(block *types.Block) error {
 	}
 	e.transferChecks = checks
 	return nil
+}
+
+func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
+	indices := make([]uint64, 0, merkle.PrefetchLength)
+	for index := range transfers {
+		sender, recipient := transfers[index].Transfer.GetAccounts(e.version >= types.Version3)
+		indices = append(indices, sender, recipient)
+	}
+	e.Accounts.Prefetch(indices)
 }
 
 // verifyTransfers ends STF-TRANSFER-7. It reads nothing that the rest of the transition writes.
