@@ -1,10 +1,8 @@
-//go:build !amd64
+//go:build !amd64 || !goexperiment.simd
 
 package edvector
 
 import "errors"
-
-var usesAVX512, usesIFMA bool
 
 // IsSupported reports whether this build can evaluate a Sum on this processor.
 func IsSupported() bool { return false }
