@@ -11,16 +11,6 @@ import (
 // Only tests change it.
 var hasAVX512 = archsimd.X86.AVX512()
 
-// multiplyAVX2 is setProduct if the magnitudes multiply to at most 9, and that of right is at most 3.
-//
-//go:noescape
-func multiplyAVX2(result, left, right *element)
-
-// squareAVX2 is setSquare for a magnitude of at most 3.
-//
-//go:noescape
-func squareAVX2(result, base *element)
-
 func (e *element) getHalfLimbs() *[2 * limbCount]archsimd.Int64x4 {
 	return (*[2 * limbCount]archsimd.Int64x4)(unsafe.Pointer(e))
 }

@@ -33,7 +33,7 @@ func getMinLargeBatchSize() int {
 	if hasAVX512 {
 		return 8
 	}
-	return 32
+	return 64
 }
 
 func (s *simdBackend) loadPoints(encodings [][32]byte, keyCount int, isValid []bool) {

@@ -30,11 +30,6 @@ func (p *affinePoint) packLanes(targets []packedPoint) {
 	}
 }
 
-// prefetchPoints starts to load the referenced points of the array at points into the first-level cache.
-//
-//go:noescape
-func prefetchPoints(points *packedPoint, references *[laneCount]pointReference)
-
 // The indices that interleave the lower halves and the upper halves of two vectors.
 var (
 	interleaveLowerIndices = [laneCount]uint64{0, 8, 1, 9, 2, 10, 3, 11}

@@ -142,7 +142,6 @@ func (m *multiplier) computePrefixSums(order *digitOrder, points []packedPoint, 
 			return
 		}
 		m.addend.gatherLanes(points, &order.steps[step])
-		prefetchPoints(&points[0], &order.steps[min(step+1, stepCount-1)])
 		m.addAffine(&m.runningSum, &m.addend)
 	}
 }
