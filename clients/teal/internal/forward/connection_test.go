@@ -86,7 +86,7 @@ func TestTransferIsLeftOutOfOnlyTheNextSlotsBatches(t *testing.T) {
 		expected                     []uint64
 	}{
 		{1, 0, 2, []uint64{0, 1}}, {2, 0, 3, []uint64{2}}, {3, 0, 4, []uint64{0, 1, 3}}, {4, 0, 4, []uint64{2}},
-		{5, 1, 4, []uint64{0, 1, 2, 3}}, {7, 1, 2, []uint64{0, 1}},
+		{5, 1, 4, []uint64{0, 1, 2, 3}}, {7, 1, 2, []uint64{0, 1}}, {7, 1, 3, []uint64{2}}, {8, 1, 4, []uint64{3}},
 	} {
 		f.sendPlan(step.slot, step.resendNumber, step.endNonce)
 		var nonces []uint64

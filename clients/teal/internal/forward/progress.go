@@ -20,19 +20,23 @@ type progress struct {
 	batchCount int
 	// slot and resendNumber are those of the latest delivery.
 	slot, resendNumber uint64
-	// written has what was sent for slot, and previous what was sent for the slot before, which the receiver still keeps.
-	written, previous nonceSet
+	// written has what was sent for slot, and omitted what the receiver still keeps from the slot before or from another plan.
+	written, omitted nonceSet
 }
 
 func (p *progress) followDelivery(latest *delivery) {
-	if latest.plan != p.plan {
-		p.plan, p.batchCount = latest.plan, 0
-	}
 	switch {
 	case latest.resendNumber != p.resendNumber || p.written == nil || latest.slot != p.slot && latest.slot != p.slot+1:
-		p.written, p.previous = nonceSet{}, nil
+		p.written, p.omitted = nonceSet{}, nonceSet{}
 	case latest.slot != p.slot:
-		p.written, p.previous = nonceSet{}, p.written
+		p.written, p.omitted = nonceSet{}, p.written
+	case latest.plan != p.plan: // A backup has become the proposer, or the reverse.
+		for key, bits := range p.written {
+			p.omitted[key] |= bits
+		}
+	}
+	if latest.plan != p.plan {
+		p.plan, p.batchCount = latest.plan, 0
 	}
 	p.slot, p.resendNumber = latest.slot, latest.resendNumber
 }
@@ -45,10 +49,10 @@ func (p *progress) takeBatch(latest *delivery) (transfers types.Transfers) {
 			break
 		}
 		p.batchCount++
-		if len(p.previous) > 0 {
+		if len(p.omitted) > 0 {
 			batch = pool.FilterTransfers(batch, func(transfer *types.TransferRecord) bool {
 				key, bit := locateNonce(transfer)
-				return p.previous[key]&bit == 0
+				return p.omitted[key]&bit == 0
 			})
 		}
 		if len(transfers) == 0 {
