@@ -39,39 +39,39 @@ func multiplyAVX2(result, left, right *element) {
 		b6, b7 := b[6+half].And(mask).AsInt32x8(), b[6+half].AsUint64x4().ShiftAllRight(evenDigitBits).AsInt32x8()
 		b8, b9 := b[8+half].And(mask).AsInt32x8(), b[8+half].AsUint64x4().ShiftAllRight(evenDigitBits).AsInt32x8()
 		d1, d3, d5, d7, d9 := a1.Add(a1), a3.Add(a3), a5.Add(a5), a7.Add(a7), a9.Add(a9)
-		w1, w2, w3 := b1.MulEvenWiden(wrap).AsInt32x8(), b2.MulEvenWiden(wrap).AsInt32x8(), b3.MulEvenWiden(wrap).AsInt32x8()
-		w4, w5, w6 := b4.MulEvenWiden(wrap).AsInt32x8(), b5.MulEvenWiden(wrap).AsInt32x8(), b6.MulEvenWiden(wrap).AsInt32x8()
-		w7, w8, w9 := b7.MulEvenWiden(wrap).AsInt32x8(), b8.MulEvenWiden(wrap).AsInt32x8(), b9.MulEvenWiden(wrap).AsInt32x8()
-		c0 := a0.MulEvenWiden(b0).Add(d1.MulEvenWiden(w9)).Add(a2.MulEvenWiden(w8)).Add(d3.MulEvenWiden(w7)).
-			Add(a4.MulEvenWiden(w6)).Add(d5.MulEvenWiden(w5)).Add(a6.MulEvenWiden(w4)).Add(d7.MulEvenWiden(w3)).
-			Add(a8.MulEvenWiden(w2)).Add(d9.MulEvenWiden(w1))
-		c1 := a0.MulEvenWiden(b1).Add(a1.MulEvenWiden(b0)).Add(a2.MulEvenWiden(w9)).Add(a3.MulEvenWiden(w8)).
-			Add(a4.MulEvenWiden(w7)).Add(a5.MulEvenWiden(w6)).Add(a6.MulEvenWiden(w5)).Add(a7.MulEvenWiden(w4)).
-			Add(a8.MulEvenWiden(w3)).Add(a9.MulEvenWiden(w2))
-		c2 := a0.MulEvenWiden(b2).Add(d1.MulEvenWiden(b1)).Add(a2.MulEvenWiden(b0)).Add(d3.MulEvenWiden(w9)).
-			Add(a4.MulEvenWiden(w8)).Add(d5.MulEvenWiden(w7)).Add(a6.MulEvenWiden(w6)).Add(d7.MulEvenWiden(w5)).
-			Add(a8.MulEvenWiden(w4)).Add(d9.MulEvenWiden(w3))
-		c3 := a0.MulEvenWiden(b3).Add(a1.MulEvenWiden(b2)).Add(a2.MulEvenWiden(b1)).Add(a3.MulEvenWiden(b0)).
-			Add(a4.MulEvenWiden(w9)).Add(a5.MulEvenWiden(w8)).Add(a6.MulEvenWiden(w7)).Add(a7.MulEvenWiden(w6)).
-			Add(a8.MulEvenWiden(w5)).Add(a9.MulEvenWiden(w4))
-		c4 := a0.MulEvenWiden(b4).Add(d1.MulEvenWiden(b3)).Add(a2.MulEvenWiden(b2)).Add(d3.MulEvenWiden(b1)).
-			Add(a4.MulEvenWiden(b0)).Add(d5.MulEvenWiden(w9)).Add(a6.MulEvenWiden(w8)).Add(d7.MulEvenWiden(w7)).
-			Add(a8.MulEvenWiden(w6)).Add(d9.MulEvenWiden(w5))
-		c5 := a0.MulEvenWiden(b5).Add(a1.MulEvenWiden(b4)).Add(a2.MulEvenWiden(b3)).Add(a3.MulEvenWiden(b2)).
-			Add(a4.MulEvenWiden(b1)).Add(a5.MulEvenWiden(b0)).Add(a6.MulEvenWiden(w9)).Add(a7.MulEvenWiden(w8)).
-			Add(a8.MulEvenWiden(w7)).Add(a9.MulEvenWiden(w6))
-		c6 := a0.MulEvenWiden(b6).Add(d1.MulEvenWiden(b5)).Add(a2.MulEvenWiden(b4)).Add(d3.MulEvenWiden(b3)).
-			Add(a4.MulEvenWiden(b2)).Add(d5.MulEvenWiden(b1)).Add(a6.MulEvenWiden(b0)).Add(d7.MulEvenWiden(w9)).
-			Add(a8.MulEvenWiden(w8)).Add(d9.MulEvenWiden(w7))
-		c7 := a0.MulEvenWiden(b7).Add(a1.MulEvenWiden(b6)).Add(a2.MulEvenWiden(b5)).Add(a3.MulEvenWiden(b4)).
-			Add(a4.MulEvenWiden(b3)).Add(a5.MulEvenWiden(b2)).Add(a6.MulEvenWiden(b1)).Add(a7.MulEvenWiden(b0)).
-			Add(a8.MulEvenWiden(w9)).Add(a9.MulEvenWiden(w8))
-		c8 := a0.MulEvenWiden(b8).Add(d1.MulEvenWiden(b7)).Add(a2.MulEvenWiden(b6)).Add(d3.MulEvenWiden(b5)).
-			Add(a4.MulEvenWiden(b4)).Add(d5.MulEvenWiden(b3)).Add(a6.MulEvenWiden(b2)).Add(d7.MulEvenWiden(b1)).
-			Add(a8.MulEvenWiden(b0)).Add(d9.MulEvenWiden(w9))
-		c9 := a0.MulEvenWiden(b9).Add(a1.MulEvenWiden(b8)).Add(a2.MulEvenWiden(b7)).Add(a3.MulEvenWiden(b6)).
-			Add(a4.MulEvenWiden(b5)).Add(a5.MulEvenWiden(b4)).Add(a6.MulEvenWiden(b3)).Add(a7.MulEvenWiden(b2)).
-			Add(a8.MulEvenWiden(b1)).Add(a9.MulEvenWiden(b0))
+		w1, w2, w3 := multiplyDigits(b1, wrap).AsInt32x8(), multiplyDigits(b2, wrap).AsInt32x8(), multiplyDigits(b3, wrap).AsInt32x8()
+		w4, w5, w6 := multiplyDigits(b4, wrap).AsInt32x8(), multiplyDigits(b5, wrap).AsInt32x8(), multiplyDigits(b6, wrap).AsInt32x8()
+		w7, w8, w9 := multiplyDigits(b7, wrap).AsInt32x8(), multiplyDigits(b8, wrap).AsInt32x8(), multiplyDigits(b9, wrap).AsInt32x8()
+		c0 := multiplyDigits(a0, b0).Add(multiplyDigits(d1, w9)).Add(multiplyDigits(a2, w8)).Add(multiplyDigits(d3, w7)).
+			Add(multiplyDigits(a4, w6)).Add(multiplyDigits(d5, w5)).Add(multiplyDigits(a6, w4)).Add(multiplyDigits(d7, w3)).
+			Add(multiplyDigits(a8, w2)).Add(multiplyDigits(d9, w1))
+		c1 := multiplyDigits(a0, b1).Add(multiplyDigits(a1, b0)).Add(multiplyDigits(a2, w9)).Add(multiplyDigits(a3, w8)).
+			Add(multiplyDigits(a4, w7)).Add(multiplyDigits(a5, w6)).Add(multiplyDigits(a6, w5)).Add(multiplyDigits(a7, w4)).
+			Add(multiplyDigits(a8, w3)).Add(multiplyDigits(a9, w2))
+		c2 := multiplyDigits(a0, b2).Add(multiplyDigits(d1, b1)).Add(multiplyDigits(a2, b0)).Add(multiplyDigits(d3, w9)).
+			Add(multiplyDigits(a4, w8)).Add(multiplyDigits(d5, w7)).Add(multiplyDigits(a6, w6)).Add(multiplyDigits(d7, w5)).
+			Add(multiplyDigits(a8, w4)).Add(multiplyDigits(d9, w3))
+		c3 := multiplyDigits(a0, b3).Add(multiplyDigits(a1, b2)).Add(multiplyDigits(a2, b1)).Add(multiplyDigits(a3, b0)).
+			Add(multiplyDigits(a4, w9)).Add(multiplyDigits(a5, w8)).Add(multiplyDigits(a6, w7)).Add(multiplyDigits(a7, w6)).
+			Add(multiplyDigits(a8, w5)).Add(multiplyDigits(a9, w4))
+		c4 := multiplyDigits(a0, b4).Add(multiplyDigits(d1, b3)).Add(multiplyDigits(a2, b2)).Add(multiplyDigits(d3, b1)).
+			Add(multiplyDigits(a4, b0)).Add(multiplyDigits(d5, w9)).Add(multiplyDigits(a6, w8)).Add(multiplyDigits(d7, w7)).
+			Add(multiplyDigits(a8, w6)).Add(multiplyDigits(d9, w5))
+		c5 := multiplyDigits(a0, b5).Add(multiplyDigits(a1, b4)).Add(multiplyDigits(a2, b3)).Add(multiplyDigits(a3, b2)).
+			Add(multiplyDigits(a4, b1)).Add(multiplyDigits(a5, b0)).Add(multiplyDigits(a6, w9)).Add(multiplyDigits(a7, w8)).
+			Add(multiplyDigits(a8, w7)).Add(multiplyDigits(a9, w6))
+		c6 := multiplyDigits(a0, b6).Add(multiplyDigits(d1, b5)).Add(multiplyDigits(a2, b4)).Add(multiplyDigits(d3, b3)).
+			Add(multiplyDigits(a4, b2)).Add(multiplyDigits(d5, b1)).Add(multiplyDigits(a6, b0)).Add(multiplyDigits(d7, w9)).
+			Add(multiplyDigits(a8, w8)).Add(multiplyDigits(d9, w7))
+		c7 := multiplyDigits(a0, b7).Add(multiplyDigits(a1, b6)).Add(multiplyDigits(a2, b5)).Add(multiplyDigits(a3, b4)).
+			Add(multiplyDigits(a4, b3)).Add(multiplyDigits(a5, b2)).Add(multiplyDigits(a6, b1)).Add(multiplyDigits(a7, b0)).
+			Add(multiplyDigits(a8, w9)).Add(multiplyDigits(a9, w8))
+		c8 := multiplyDigits(a0, b8).Add(multiplyDigits(d1, b7)).Add(multiplyDigits(a2, b6)).Add(multiplyDigits(d3, b5)).
+			Add(multiplyDigits(a4, b4)).Add(multiplyDigits(d5, b3)).Add(multiplyDigits(a6, b2)).Add(multiplyDigits(d7, b1)).
+			Add(multiplyDigits(a8, b0)).Add(multiplyDigits(d9, w9))
+		c9 := multiplyDigits(a0, b9).Add(multiplyDigits(a1, b8)).Add(multiplyDigits(a2, b7)).Add(multiplyDigits(a3, b6)).
+			Add(multiplyDigits(a4, b5)).Add(multiplyDigits(a5, b4)).Add(multiplyDigits(a6, b3)).Add(multiplyDigits(a7, b2)).
+			Add(multiplyDigits(a8, b1)).Add(multiplyDigits(a9, b0))
 		result.reduceHalf(half, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9)
 	}
 }
@@ -89,28 +89,28 @@ func squareAVX2(result, base *element) {
 		d0, d1, d2, d3, d4 := a0.Add(a0), a1.Add(a1), a2.Add(a2), a3.Add(a3), a4.Add(a4)
 		d5, d6, d7, d8, d9 := a5.Add(a5), a6.Add(a6), a7.Add(a7), a8.Add(a8), a9.Add(a9)
 		q1, q3, q5, q7 := d1.Add(d1), d3.Add(d3), d5.Add(d5), d7.Add(d7)
-		w5, w6, w7 := a5.MulEvenWiden(wrap).AsInt32x8(), a6.MulEvenWiden(wrap).AsInt32x8(), a7.MulEvenWiden(wrap).AsInt32x8()
-		w8, w9 := a8.MulEvenWiden(wrap).AsInt32x8(), a9.MulEvenWiden(wrap).AsInt32x8()
-		c0 := a0.MulEvenWiden(a0).Add(q1.MulEvenWiden(w9)).Add(d2.MulEvenWiden(w8)).Add(q3.MulEvenWiden(w7)).
-			Add(d4.MulEvenWiden(w6)).Add(d5.MulEvenWiden(w5))
-		c1 := d0.MulEvenWiden(a1).Add(d2.MulEvenWiden(w9)).Add(d3.MulEvenWiden(w8)).Add(d4.MulEvenWiden(w7)).
-			Add(d5.MulEvenWiden(w6))
-		c2 := d0.MulEvenWiden(a2).Add(d1.MulEvenWiden(a1)).Add(q3.MulEvenWiden(w9)).Add(d4.MulEvenWiden(w8)).
-			Add(q5.MulEvenWiden(w7)).Add(a6.MulEvenWiden(w6))
-		c3 := d0.MulEvenWiden(a3).Add(d1.MulEvenWiden(a2)).Add(d4.MulEvenWiden(w9)).Add(d5.MulEvenWiden(w8)).
-			Add(d6.MulEvenWiden(w7))
-		c4 := d0.MulEvenWiden(a4).Add(q1.MulEvenWiden(a3)).Add(a2.MulEvenWiden(a2)).Add(q5.MulEvenWiden(w9)).
-			Add(d6.MulEvenWiden(w8)).Add(d7.MulEvenWiden(w7))
-		c5 := d0.MulEvenWiden(a5).Add(d1.MulEvenWiden(a4)).Add(d2.MulEvenWiden(a3)).Add(d6.MulEvenWiden(w9)).
-			Add(d7.MulEvenWiden(w8))
-		c6 := d0.MulEvenWiden(a6).Add(q1.MulEvenWiden(a5)).Add(d2.MulEvenWiden(a4)).Add(d3.MulEvenWiden(a3)).
-			Add(q7.MulEvenWiden(w9)).Add(a8.MulEvenWiden(w8))
-		c7 := d0.MulEvenWiden(a7).Add(d1.MulEvenWiden(a6)).Add(d2.MulEvenWiden(a5)).Add(d3.MulEvenWiden(a4)).
-			Add(d8.MulEvenWiden(w9))
-		c8 := d0.MulEvenWiden(a8).Add(q1.MulEvenWiden(a7)).Add(d2.MulEvenWiden(a6)).Add(q3.MulEvenWiden(a5)).
-			Add(a4.MulEvenWiden(a4)).Add(d9.MulEvenWiden(w9))
-		c9 := d0.MulEvenWiden(a9).Add(d1.MulEvenWiden(a8)).Add(d2.MulEvenWiden(a7)).Add(d3.MulEvenWiden(a6)).
-			Add(d4.MulEvenWiden(a5))
+		w5, w6, w7 := multiplyDigits(a5, wrap).AsInt32x8(), multiplyDigits(a6, wrap).AsInt32x8(), multiplyDigits(a7, wrap).AsInt32x8()
+		w8, w9 := multiplyDigits(a8, wrap).AsInt32x8(), multiplyDigits(a9, wrap).AsInt32x8()
+		c0 := multiplyDigits(a0, a0).Add(multiplyDigits(q1, w9)).Add(multiplyDigits(d2, w8)).Add(multiplyDigits(q3, w7)).
+			Add(multiplyDigits(d4, w6)).Add(multiplyDigits(d5, w5))
+		c1 := multiplyDigits(d0, a1).Add(multiplyDigits(d2, w9)).Add(multiplyDigits(d3, w8)).Add(multiplyDigits(d4, w7)).
+			Add(multiplyDigits(d5, w6))
+		c2 := multiplyDigits(d0, a2).Add(multiplyDigits(d1, a1)).Add(multiplyDigits(q3, w9)).Add(multiplyDigits(d4, w8)).
+			Add(multiplyDigits(q5, w7)).Add(multiplyDigits(a6, w6))
+		c3 := multiplyDigits(d0, a3).Add(multiplyDigits(d1, a2)).Add(multiplyDigits(d4, w9)).Add(multiplyDigits(d5, w8)).
+			Add(multiplyDigits(d6, w7))
+		c4 := multiplyDigits(d0, a4).Add(multiplyDigits(q1, a3)).Add(multiplyDigits(a2, a2)).Add(multiplyDigits(q5, w9)).
+			Add(multiplyDigits(d6, w8)).Add(multiplyDigits(d7, w7))
+		c5 := multiplyDigits(d0, a5).Add(multiplyDigits(d1, a4)).Add(multiplyDigits(d2, a3)).Add(multiplyDigits(d6, w9)).
+			Add(multiplyDigits(d7, w8))
+		c6 := multiplyDigits(d0, a6).Add(multiplyDigits(q1, a5)).Add(multiplyDigits(d2, a4)).Add(multiplyDigits(d3, a3)).
+			Add(multiplyDigits(q7, w9)).Add(multiplyDigits(a8, w8))
+		c7 := multiplyDigits(d0, a7).Add(multiplyDigits(d1, a6)).Add(multiplyDigits(d2, a5)).Add(multiplyDigits(d3, a4)).
+			Add(multiplyDigits(d8, w9))
+		c8 := multiplyDigits(d0, a8).Add(multiplyDigits(q1, a7)).Add(multiplyDigits(d2, a6)).Add(multiplyDigits(q3, a5)).
+			Add(multiplyDigits(a4, a4)).Add(multiplyDigits(d9, w9))
+		c9 := multiplyDigits(d0, a9).Add(multiplyDigits(d1, a8)).Add(multiplyDigits(d2, a7)).Add(multiplyDigits(d3, a6)).
+			Add(multiplyDigits(d4, a5))
 		result.reduceHalf(half, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9)
 	}
 }
