@@ -79,3 +79,22 @@ The two builds ran side by side on 30 heron nodes of 10 members, and changed pla
 | IFMA for Ed25519 | Go offers it only in assembly |
 | More cores for 1,250 to 4,000 signatures | A host's nodes all import a segment at the same moment, and smaller shards merge fewer keys |
 | Start the index's fsync during the transition | The entry would be durable before its block is known to be valid |
+
+## 7,000 transfers/s on 600 nodes
+
+Profiles of real hosts showed two costs that no local network had.
+
+**The collector took 27% of a node, and page faults 6%.** With 160 links the live heap nearly fills the limit of 72 MiB, which left 10% of headroom. Six nodes with 350,000 accounts reproduce it. A busy slot's transfers now add headroom, so that `GOGC` paces the collector. Old and new ran side by side and changed places, on a shared machine.
+
+| ms a segment at 7,000 transfers/s, two runs | Before | After |
+|---|---|---|
+| Marking | 24.4, 21.8 | 2.4, 1.8 |
+| Sweeping and page faults | 6.9, 6.1 | 1.0, 0.7 |
+| The process, with all changes of this section and the last | 154, 148 | 123, 110 |
+| Anonymous memory, MiB | 73, 73 | 128, 122 |
+
+With 100,000 accounts, where the limit did not bind, four runs gave 104, 111, 117 and 116 before, and 116, 116, 109 and 103 after: it depends on which nodes propose. An idle node took 31.4 and 28.3 ms a slot before, and 31.0 and 28.0 after. Slots of up to 4,096 transfers keep the old limit.
+
+**On AMD, the vector square took 2.4 times the samples of the product,** against 0.45 on Intel. It had 34 vector moves to or from the unaligned stack. The compiler had merged the loads of one constant at the line of its last use, and spilled all that it had scheduled before. The kernels now take a second pointer to the constants, and none spills. On Intel the difference was within the noise. AMD was not measured again.
+
+Three smaller changes were not measured by themselves: a collector scans its claims only once their groups could be a quorum (3.5 ms a segment at a collector before), own votes are parsed at the flush (0.35 before), and the windows' hashing reuses its buffers.
