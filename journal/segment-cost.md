@@ -51,7 +51,7 @@ Without AVX-512, signatures alone took over two of a host's four cores at 7,000/
 |---|---|---|
 | A timer slack of 1 ms for the signer, from its systemd unit and in devnets | 3.93 to 3.50, and a third fewer thread switches (one run) | Kept |
 | The signer sorts its samples on the stack, and hashes equal `recent_roots` once | 4.34 to 4.24 (one run) | Kept |
-| Huge pages for the heap's first 40 MiB, which heron already had | coot 31.5 to 28.5, teal 28.1 to 26.9, with the same memory | Passed to both clients |
+| Huge pages for the heap's first 40 MiB, which heron already had | coot 31.5 to 28.5, teal 28.1 to 26.9, with the same memory | Kept in teal; coot lacked it at `9cfdd913` |
 | The same for the signer | 3% | Not kept: 0.1 ms |
 | Huge pages for the programs' code (`MADV_COLLAPSE`) | 1.4% | Not kept |
 | `SCHED_BATCH`, which heron already had | coot 4% less, teal 3% more, the signer nothing | Not kept |
