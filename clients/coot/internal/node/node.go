@@ -68,6 +68,7 @@ type node struct {
 
 // Run runs a node until ctx ends. It leaves the store as a crash would, which loses nothing.
 func Run(ctx context.Context, options Options) error {
+	heaplimit.AdviseHugePages()
 	logger := options.Logger
 	networkFile, err := config.ReadNetworkFile(options.Settings.NetworkDirectory)
 	if err != nil {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package heaplimit
+
+// AdviseHugePages needs Linux.
+func AdviseHugePages() {}
