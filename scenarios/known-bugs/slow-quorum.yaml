@@ -6,8 +6,8 @@ load: {rate: 333}
 faults:
   - {slot: 1, action: delay, delay_ms: 40, duration_slots: 1000}
   - {slot: 5, action: pause, nodes: "members:20%", duration_slots: 21}
-  - {slot: 5, action: delay_votes, nodes: "members:40%,not:members:20%", delay_ms: 400, duration_slots: 10}
-  - {slot: 15, action: delay_votes, nodes: "members:40%,not:members:20%", delay_ms: 900, duration_slots: 10}
+  - {slot: 5, action: delay_votes, nodes: "members:40%", delay_ms: 400, duration_slots: 10}
+  - {slot: 15, action: delay_votes, nodes: "members:40%", delay_ms: 900, duration_slots: 10}
 expect:
   - {from_slot: 5, to_slot: 14, max_finality_p99_seconds: 4}
   - {from_slot: 15, to_slot: 24, max_finality_p99_seconds: 6}
