@@ -122,6 +122,8 @@ type admission struct {
 	undecided PaymentErrors
 	// claimedIndices has the new payments whose claims are finalized already.
 	claimedIndices map[uint64]bool
+	// hasStartedWrite is set once the batch is accepted, whether or not the call waits for an fsync.
+	hasStartedWrite bool
 	// synced, unless nil, is closed when the payments are durable.
 	synced <-chan struct{}
 	// isDetached is set if the call returns while the loop still uses the other fields.
@@ -176,10 +178,10 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	if err == nil && a.limitError != nil {
 		return a.limitError
 	}
-	if !a.isStored || !a.isDetached && a.synced == nil {
+	if !a.isStored || !a.isDetached && !a.hasStartedWrite {
 		return err
 	}
-	if err == nil {
+	if err == nil && a.synced != nil {
 		err = a.waitForSync(ctx, a.synced)
 	}
 	if err != nil && !a.isKnownOnly {

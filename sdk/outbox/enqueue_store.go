@@ -16,6 +16,7 @@ type storedDigest struct {
 }
 
 func (a *admission) storeBatch() error {
+	a.hasStartedWrite = true
 	a.storeSenders()
 	if a.instant != nil {
 		a.storeInstantOrder()

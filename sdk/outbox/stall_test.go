@@ -71,6 +71,31 @@ func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
 	}
 }
 
+func TestErrorAfterAHungWriteSaysThatThePaymentMayBeQueued(t *testing.T) {
+	t.Parallel()
+	for name, queueBatch := range map[string]func(*outbox.Outbox, context.Context, []outbox.Payment) error{
+		"Submit": (*outbox.Outbox).Submit, "StartSubmit": (*outbox.Outbox).StartSubmit,
+	} {
+		runFixture(t, func(f *fixture) {
+			var disk outbox.FaultyDisk
+			box := f.openWith(f.newPath(), disk.GetOptions())
+			f.sendUntilFinalized(box, newPayments(0, 0, 1))
+			startTime := time.Now()
+			waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
+			disk.SetFaults(outbox.DiskFaults{OnWrite: waitForRecovery})
+			ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+			defer cancel()
+			err := queueBatch(box, ctx, newPayments(0, 1, 1))
+			waitForRecovery()
+			results, checkError := box.Check(f.t.Context(), newPayments(0, 1, 1))
+			f.requireNoError(checkError)
+			if isQueued := !results[0].IsNew; isQueued && !errors.Is(err, outbox.ErrPossiblyQueued) {
+				f.t.Errorf("%s has queued the payment with error=%v, expected ErrPossiblyQueued", name, err)
+			}
+		})
+	}
+}
+
 // The transaction that finishes the delivery is the one whose write hangs. With a claim, it also reads a frame that it has appended.
 func TestHungWriteOfResultDoesNotBlockDeliver(t *testing.T) {
 	t.Parallel()
