@@ -66,10 +66,10 @@ func TestUETRInAnAcceptedGapIsProtectedFor4096PaymentsWithClaims(t *testing.T) {
 // Bug 1147. The busy outbox pauses for less than the round trips that the other needs to read the queue and continue it.
 func TestOutboxWithALongRoundTripGetsANonceBesideABusyOne(t *testing.T) {
 	t.Parallel()
-	const attemptCount = 20 // The order of the goroutines gives it a nonce in about one attempt of three.
+	const attemptCount = 20 // The order of the goroutines may give it a nonce in one attempt.
 	var err error
 	for attempt := 0; err == nil && attempt < attemptCount; attempt++ {
-		runFixture(t, func(f *fixture) { err = f.payBesideBusyOutbox(300*time.Millisecond, time.Minute) })
+		runFixture(t, func(f *fixture) { err = f.payBesideBusyOutbox(450*time.Millisecond, time.Minute) })
 	}
 	knownbugs.ExpectFailure(t, errors.Is(err, context.DeadlineExceeded), "error=%v, expected none", err)
 }
