@@ -19,7 +19,7 @@
 
 **Load.** One request of at most 256 transfers is in flight. A second node that is late too is spared for eight times its lateness. There are no copies for bulk batches, in a backlog or a backoff, or beside blocks of over 8,192 transfers.
 
-**Proofs.** The pool already verified each of the second node's proofs. The outbox now applies that proof itself instead of fetching it again, and cancels a read at the current node that has not ended 10 ms later. Reads stay serial, and one that a caller waits for is never cancelled. The checks on a proof and its blocks are the same.
+**Proofs.** The pool already verified each of the second node's proofs. The outbox now applies that proof itself instead of fetching it again, beside a read at the current node that has not ended 10 ms later. The first form, which the table measures, cancelled that read, so [a slow second node held the results](bug-1700-slow-second-node-delays-results.md). The checks on a proof and its blocks are the same.
 
 ## Measured
 

@@ -31,7 +31,7 @@ type blockCache struct {
 
 type blockDownload struct {
 	client *Client
-	// hedgeTime ends the wait of callers that use another node.
+	// hedgeTime ends the wait of callers that use another node. It is zero for a download of Pool.CallHedge.
 	hedgeTime time.Time
 	done      chan struct{} // Closed when the download has ended.
 	err       error         // Nil also if its caller has cancelled it.
@@ -87,8 +87,10 @@ func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Ro
 	if c.downloads == nil {
 		c.downloads = map[types.Root]*blockDownload{}
 	}
-	hedgeTime := time.Now().Add(downloadHedgeDelay + time.Duration(c.getLargestTransferCountLocked())*importTimePerTransfer)
-	own := &blockDownload{client: client, hedgeTime: hedgeTime, done: make(chan struct{})}
+	own := &blockDownload{client: client, done: make(chan struct{})}
+	if ctx.Value(hedgeCallKey{}) == nil {
+		own.hedgeTime = time.Now().Add(downloadHedgeDelay + time.Duration(c.getLargestTransferCountLocked())*importTimePerTransfer)
+	}
 	c.downloads[root] = own
 	c.mutex.Unlock()
 

@@ -94,9 +94,12 @@ func (p *Pool) WaitForHedge(ctx context.Context, previous types.Position) (Hedge
 	}
 }
 
-// CallHedge gives call a short time at the second node. After a failure the pool follows another, or a faulty node could delay every result.
+// hedgeCallKey marks the context of a call of CallHedge.
+type hedgeCallKey struct{}
+
+// CallHedge gives call a short time at the second node. No read at another node waits for its downloads. After a failure the pool follows another.
 func (p *Pool) CallHedge(ctx context.Context, hedge Hedge, call func(context.Context, *Client) error) error {
-	callContext, cancel := context.WithTimeout(ctx, hedgeDelay+2*(hedge.RoundTrip+hedge.ImportTime))
+	callContext, cancel := context.WithTimeout(context.WithValue(ctx, hedgeCallKey{}, true), hedgeDelay+2*(hedge.RoundTrip+hedge.ImportTime))
 	defer cancel()
 	err := call(callContext, hedge.node.client)
 	if err != nil && ctx.Err() == nil {

@@ -26,8 +26,6 @@ type components struct {
 	lag        *lagMonitor
 	submitter  *submitter
 	incoming   *incomingReader
-
-	hedgedReader *hedgedReader
 }
 
 // componentObserver implements readObserver.
@@ -82,7 +80,6 @@ func newComponents(env *environment, followNodes func()) (c components) {
 		scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
 		answers: c.answers, lag: c.lag, hedgeTrigger: newSignal(),
 	}
-	c.hedgedReader = &hedgedReader{outgoingReader: c.outgoing, onProof: c.submitter.hedgeTrigger.notify, semaphore: make(chan struct{}, 1)}
 	c.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return c.payments.findQueued(uetr, sender) != nil })
 
 	c.head.task = newSharedTask(c.head.readHead)

@@ -18,7 +18,7 @@ func (o *Outbox) followNodes() {
 	defer stop()
 	o.incoming.trigger.notify()
 	for trigger, task := range map[signal]func(context.Context) error{
-		o.outgoing.trigger:         o.hedgedReader.readAnnouncedBlocks,
+		o.outgoing.trigger:         o.outgoing.task.runTask,
 		o.incoming.trigger:         o.incoming.task.runTask,
 		o.head.trigger:             o.head.task.runTask,
 		o.scheduler.trigger:        o.submitter.submitBatches,
@@ -31,7 +31,7 @@ func (o *Outbox) followNodes() {
 	o.goroutines.Go(func() { o.pollGaps(o.outgoing.gapTask.runTask) })
 	o.goroutines.Go(func() { o.pollGaps(o.incoming.readGaps) })
 	o.goroutines.Go(o.lag.monitorResults)
-	o.goroutines.Go(o.hedgedReader.followHedgeProofs)
+	o.goroutines.Go(func() { o.outgoing.followHedgeProofs(o.submitter.hedgeTrigger.notify) })
 	o.goroutines.Go(o.submitter.submitHedgedBatches)
 	o.supervisor.superviseQueues()
 }

@@ -22,6 +22,8 @@ type stallingBank struct {
 	resumeTime atomic.Pointer[time.Time]
 	// submitDelay applies to every node.
 	submitDelay atomic.Int64
+	// getOtherDelay, unless nil, delays the requests to the other nodes.
+	getOtherDelay atomic.Pointer[func(*http.Request) time.Duration]
 	// The transfers that were submitted to the first node, and to others.
 	firstCount, hedgedCount atomic.Int64
 	paymentCount            int
@@ -44,6 +46,11 @@ func newStallingBank(f *fixture, isAffected func(*http.Request) bool) *stallingB
 			}
 			counter.Add(request.ContentLength / signedTransferBytes)
 			time.Sleep(time.Duration(b.submitDelay.Load()))
+		}
+		if getDelay := b.getOtherDelay.Load(); getDelay != nil && !f.isForFirstNode(request) {
+			if err := sdk.Sleep(request.Context(), (*getDelay)(request)); err != nil {
+				return nil, err
+			}
 		}
 		if !f.isForFirstNode(request) || !isAffected(request) {
 			return f.RoundTrip(request)
@@ -131,6 +138,43 @@ func TestSecondNodeThatWithholdsHedgedTransfersLosesNone(t *testing.T) {
 		}
 		b.requireFirstNode()
 	})
+}
+
+// measureStalledWaits returns each payment's wait while the first node stalls for 250 ms in each 730, and the others' requests take getDelay.
+func measureStalledWaits(t *testing.T, getDelay func(*http.Request) time.Duration) []time.Duration {
+	waits := make([]time.Duration, 150)
+	runFixture(t, func(f *fixture) {
+		b := newStallingBank(f, func(request *http.Request) bool { return !isSubmission(request) })
+		b.getOtherDelay.Store(&getDelay)
+		f.runEvery(730*time.Millisecond, func() { b.resumeTime.Store(new(time.Now().Add(251 * time.Millisecond))) })
+		var calls sync.WaitGroup
+		for index := range waits {
+			time.Sleep(67*time.Millisecond + time.Microsecond) // No payment starts at the instant of a segment.
+			calls.Go(func() { waits[index] = b.timePayment(b.box, b.paymentCount+index) })
+		}
+		calls.Wait()
+	})
+	return waits
+}
+
+func TestSlowSecondNodeDelaysNoResult(t *testing.T) {
+	limits := measureStalledWaits(t, func(*http.Request) time.Duration { return time.Hour })
+	for _, delay := range []time.Duration{30 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		for _, proofDelay := range []time.Duration{0, delay} {
+			waits := measureStalledWaits(t, func(request *http.Request) time.Duration {
+				if strings.Contains(request.URL.Path, "finality") {
+					return proofDelay
+				}
+				return delay
+			})
+			for index, wait := range waits {
+				if wait > limits[index] {
+					t.Errorf("delay=%s proof_delay=%s: payment %d has wait=%s, expected at most the first node's %s", delay, proofDelay, index, wait, limits[index])
+					break
+				}
+			}
+		}
+	}
 }
 
 func TestHedgingAddsLittleLoad(t *testing.T) {

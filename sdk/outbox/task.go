@@ -71,29 +71,24 @@ func newSharedTask(function func(context.Context) error) *sharedTask {
 // runTask returns the outcome of a run that started after the call.
 func (t *sharedTask) runTask(ctx context.Context) error {
 	earlierCount := t.startCount.Load()
-	return t.runExclusively(ctx, func() error {
-		if t.lastNumber > earlierCount {
-			return t.lastError
-		}
-		number := t.startCount.Add(1)
-		err := t.function(ctx)
-		if ctx.Err() == nil {
-			t.lastNumber, t.lastError = number, err
-		}
-		return err
-	})
-}
-
-// runExclusively calls run between two runs of the task.
-func (t *sharedTask) runExclusively(ctx context.Context, run func() error) error {
 	select {
 	case t.semaphore <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	defer func() { <-t.semaphore }()
-	return run()
+	if t.lastNumber > earlierCount {
+		return t.lastError
+	}
+	number := t.startCount.Add(1)
+	err := t.function(ctx)
+	if ctx.Err() == nil {
+		t.lastNumber, t.lastError = number, err
+	}
+	return err
 }
+
+func (t *sharedTask) isRunning() bool { return len(t.semaphore) > 0 }
 
 // warningInterval is the least time between two warnings with the same message.
 const warningInterval = 30 * time.Second
