@@ -24,7 +24,7 @@ func TestRoundOfHalfASlotIsFollowedByASegment(t *testing.T) {
 	h.advanceTo(streamingSlot, testSlotMs/2-testRoundMs)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
 	h.requireLastRequest(0, direct.SegmentRequest{
-		Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs/2 - requestMarginMs,
+		Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: lateBuildMs,
 	})
 }
 

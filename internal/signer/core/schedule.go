@@ -18,6 +18,8 @@ const (
 	lockGraceMs = 100
 	// initialLockMarginMs is the end of a slot in which the signer does not lock early on the initial segment.
 	initialLockMarginMs = 250
+	// lateBuildMs is what a request leaves the builder when the segment will be too late for an early lock.
+	lateBuildMs = 100
 	// minBuildMs is what every request leaves the builder.
 	minBuildMs = 25
 	// importingLifetimeMs is twice the period at which a node repeats importing_position.

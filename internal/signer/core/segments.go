@@ -84,6 +84,17 @@ func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 	return c.getSlotEndMs(position) - c.schedule.scaleDuration(requestMarginMs)
 }
 
+// getBuildDeadlineMs returns the end of a request that is made now. A segment without an early lock is finalized only through
+// the next block, and in an idle network no backup would make that. So only transfers that are already waiting get one.
+func (c *Core) getBuildDeadlineMs(position types.Position) int64 {
+	deadlineMs := c.getRequestDeadlineMs(position)
+	if isViewChange(position) {
+		return deadlineMs
+	}
+	roundMs := c.pacing.highest.timeMs - c.publication.arrivalMs
+	return min(deadlineMs, max(c.getSlotEndMs(position)-roundMs, c.now.MonotonicMs+c.schedule.scaleDuration(lateBuildMs)))
+}
+
 // isSegmentDue reports whether the pacing delay and the interval allow the request of plan. The slowest transfers
 // are those that arrive in the longest gap, so it divides the rest of the slot into equal ones (SEGMENT-PROPOSE-1).
 func (c *Core) isSegmentDue(plan segmentPlan) bool {
@@ -121,7 +132,7 @@ func (c *Core) getUsedIntervalIndex(p *proposal) int64 {
 // requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.
 func (c *Core) requestSegment(p *proposal) {
 	p.unanswered = filterConnections(p.unanswered, c.isUsable)
-	timeoutMs := c.getRequestDeadlineMs(p.plan.position) - c.now.MonotonicMs
+	timeoutMs := c.getBuildDeadlineMs(p.plan.position) - c.now.MonotonicMs
 	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
 		return
 	}

@@ -189,6 +189,18 @@ func TestSegmentsAreRequestedUntilTheDeadlineWhateverTheRound(t *testing.T) {
 	}
 }
 
+// Bug 1721: a single transfer in a segment without an early lock waited for the next live proposer.
+func TestIdleRequestEndsARoundBeforeTheSlot(t *testing.T) {
+	const roundMs = 700
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.advanceTime(roundMs - testRoundMs)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testSlotMs/2)
+	h.requireLastRequest(0, direct.SegmentRequest{
+		Position: h.extendHeadAt(0, 2).Header.Position, ParentRoot: h.head.Root, TimeoutMs: testSlotMs - 2*roundMs,
+	})
+}
+
 func TestNodeWithoutSegmentsLimitsTheSignerToInitialBlocks(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
