@@ -12,4 +12,12 @@ Fetching the blocks first and cancelling only then was rejected on paper: the ca
 
 **Test.** `TestSlowSecondNodeDelaysNoResult` compares each of 150 payments with its wait when no other node answers, for eight kinds of slowness. All eight fail without the fix. The script's p50 and maximum went from 1.77 and 3.33 s to 0.32 and 0.87 s.
 
+**The gain remains.** The script's control has the same stalls and a healthy second node. Runs of 24 s with about 240 payments alternated on a shared machine. The 40 banks' load of the first measurement was not repeated.
+
+| | p50 in s | p99 in s |
+|---|---|---|
+| 0.4.0 | 0.27, 0.25, 0.29 | 0.64, 0.56, 0.92 |
+| Before the fix | 0.25, 0.23, 0.23 | 0.43, 0.44, 0.42 |
+| After | 0.25, 0.23, 0.23 | 0.45, 0.41, 0.43 |
+
 **Cost.** A block that both reads need at once is downloaded from both nodes. That was not measured.

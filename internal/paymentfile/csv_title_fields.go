@@ -68,8 +68,10 @@ type titleField struct {
 	// text is label and value together, without remarks and without currencyCodes.
 	text, label, value string
 	currencyCodes      []string
-	// writtenTexts has the cells of label and value, with their remarks, and the currencies beside a total.
+	// writtenTexts has the cells of label and value, with their remarks.
 	writtenTexts []string
+	// adjacentTexts has the currencies that end a total's label, or have their own cells beside it.
+	adjacentTexts []string
 	// joinedValue is the longest amount that value and the next cells form. canBeSplit is set if an unquoted comma may be part of the value.
 	joinedValue string
 	canBeSplit  bool
@@ -122,6 +124,12 @@ func (f *titleField) parseText(text string) {
 		f.label, f.value = trimCell(f.text[:match[0]]), trimCell(f.text[match[0]+1:])
 	}
 	f.kind = classifyLabel(f.label)
+	for index, character := range f.label {
+		if index < maxLabelLength && character == ' ' && isCurrencyText(f.label[index+1:]) && classifyLabel(f.label[:index]) == labelTotal {
+			f.kind, f.adjacentTexts = labelTotal, []string{f.label[index+1:]}
+			break
+		}
+	}
 }
 
 // listTitleFields pairs each known label with the rest of its text, the next text, or if that is a label too, the cell below.
@@ -136,16 +144,22 @@ func listTitleFields(rows *table) (fields []titleField) {
 				continue
 			}
 			below := lines[lineIndex+1].fields
-			start, exists := slices.BinarySearchFunc(below, field.cellIndex, func(other titleField, cellIndex int) int { return other.cellIndex - cellIndex })
+			start, exists := findCell(below, field.cellIndex)
 			source, following := field, line.fields[index+1:]
 			if !exists || len(following) > 0 && !field.isRowOfLabels(following[0], below[start]) {
 				source = field.takeValue(source, following)
 			}
-			if exists && !field.hasValue() && (field.kind != labelTotal || containsDigit(below[start].text)) {
-				if below = below[start:]; len(following) > 0 { // The next cell belongs to the next label.
-					below = below[:1]
-				}
-				source = field.takeValue(source, below)
+			switch {
+			case !exists || field.hasValue():
+			case field.kind == labelTotal:
+				source = field.takeTotalBelow(source, line, lines[lineIndex+1], start)
+			case len(following) > 0: // The next cell belongs to the next label.
+				source = field.takeValue(source, below[start:start+1])
+			default:
+				source = field.takeValue(source, below[start:])
+			}
+			if field.kind == labelTotal && index == 1 && line.fields[0].isCurrency() { // A later cell may belong to the value before it.
+				field.takeCurrency(line.fields[0])
 			}
 			field.writtenTexts = append(field.writtenTexts, line.cells[field.cellIndex], lines[source.lineIndex].cells[source.cellIndex])
 			if field.kind == labelStatus && field.value == "" { // A word such as NOK is no currency here.
@@ -173,18 +187,13 @@ func (f *titleField) isRowOfLabels(next, below titleField) bool {
 	}
 	firstCharacter, _ := utf8.DecodeRuneInString(next.text)
 	isWord := unicode.IsLetter(firstCharacter) && len(next.currencyCodes) == 0 &&
-		!isAmountAffix(strings.ToUpper(next.text)) && !getCurrencyNamePattern().MatchString(next.text)
+		!isAmountAffix(strings.ToUpper(next.text)) && !isCurrencyText(next.text) && !getCurrencyNamePattern().MatchString(next.text)
 	if f.kind == labelCurrency {
 		isNumericCode := len(below.text) == len("978") && isInteger(below.text)
 		return isWord && (isCurrencyText(strings.ToUpper(below.text)) || isNumericCode || len(below.currencyCodes) > 0)
 	}
 	prefix, number, _ := splitAmount(below.text)
-	return isWord && f.kind != labelStatus && number != "" && isAmountAffix(prefix) // A status may be any word.
-}
-
-// isCurrencyText also accepts a sign and the empty text, which remains of a field with only a code.
-func isCurrencyText(text string) bool {
-	return isAmountAffix(text) || getCurrencyTextPattern().MatchString(text)
+	return isWord && f.kind != labelStatus && number != "" && (isCurrencyText(prefix) || trimCurrency(prefix) == "") // A status may be any word.
 }
 
 func (f *titleField) hasValue() bool {
@@ -195,15 +204,48 @@ func (f *titleField) hasValue() bool {
 func (f *titleField) takeValue(source titleField, texts []titleField) titleField {
 	for _, next := range texts {
 		// A number after a total may be its rest, as in 12,50,USD.
-		isPartOfTotal := f.kind == labelTotal && (isCurrencyText(next.text) || f.hasValue() && hasNumberSyntax(next.text) && next.currencyCodes == nil)
+		isPartOfTotal := f.kind == labelTotal && (next.isCurrency() || f.hasValue() && hasNumberSyntax(next.text) && next.currencyCodes == nil)
 		if !isPartOfTotal && (f.hasValue() || next.kind != labelNone && f.kind != labelStatus) { // A status may be any word.
 			break
 		}
-		if f.currencyCodes, f.writtenTexts = append(f.currencyCodes, next.currencyCodes...), append(f.writtenTexts, next.text); !isPartOfTotal {
-			f.value, source = next.text, next
+		if isPartOfTotal {
+			f.takeCurrency(next)
+		} else {
+			f.currencyCodes, f.value, source = append(f.currencyCodes, next.currencyCodes...), next.text, next
 		}
 	}
 	return source
+}
+
+func (f *titleField) takeCurrency(other titleField) {
+	f.currencyCodes, f.adjacentTexts = append(f.currencyCodes, other.currencyCodes...), append(f.adjacentTexts, other.text)
+}
+
+// takeTotalBelow is takeValue for a total in values, the line below labels. values.fields[start] is under f.
+func (f *titleField) takeTotalBelow(source titleField, labels, values titleLine, start int) titleField {
+	below, surplusCount := values.fields, max(len(values.cells)-len(labels.cells), 0)
+	// A cell beside the total is part of it, unless it is under a label that is checked.
+	isFree := func(index int) bool {
+		labelIndex, hasLabel := findCell(labels.fields, below[index].cellIndex)
+		return !hasLabel || labels.fields[labelIndex].kind <= labelDescription
+	}
+	end := start + 1
+	for end < min(len(below), start+maxJoinCount) && (isFree(end) || end-start > 1 && end-start <= surplusCount+1) { // An unquoted comma shifts cells.
+		end++
+	}
+	texts := below[start:end]
+	if index := slices.IndexFunc(texts, func(text titleField) bool { return !text.isCurrency() }); index < 0 || !containsDigit(texts[index].text) {
+		return source
+	}
+	if start > 0 && isFree(start-1) && below[start-1].isCurrency() {
+		f.takeCurrency(below[start-1])
+	}
+	return f.takeValue(source, texts)
+}
+
+// findCell returns the index of the first of a line's fields that is in the cell at cellIndex.
+func findCell(fields []titleField, cellIndex int) (index int, exists bool) {
+	return slices.BinarySearchFunc(fields, cellIndex, func(field titleField, cellIndex int) int { return field.cellIndex - cellIndex })
 }
 
 // joinCells takes the cell that ends with the value.
@@ -215,7 +257,7 @@ func (f *titleField) joinCells(line titleLine, cellIndex int) {
 			break // A quote is between them.
 		}
 		value += "," + cell
-		if _, number, suffix := splitAmount(value); hasNumberSyntax(number) && isAmountAffix(suffix) {
+		if _, number, suffix := splitAmount(value); hasNumberSyntax(number) && isCurrencyText(suffix) {
 			f.joinedValue = value
 		}
 	}

@@ -12,15 +12,9 @@ import (
 // titlePrefix marks a value of --ignore-column as a label above the header, so that it disables no column's check.
 const titlePrefix = "title:"
 
-const currencyNames = `\b(?:euro|dollar|pound|sterling|franc|franken|yen|yuan|renminbi|rupee|peso|kron(?:a|e|er|or)|z[lł]oty|forint|koruna|lira|r(?:o?u)ble)s?`
-
 var (
 	// getTitleCurrencyPattern matches "in USD" and "(USD)".
 	getTitleCurrencyPattern = compileLazyPattern(`(?i)(amounts? +)?(?:\bin +|\()([a-z]{3})\b`)
-	// getCurrencyNamePattern matches a currency's symbol, or the name of a common one.
-	getCurrencyNamePattern = compileLazyPattern(`(?i)\p{Sc}|` + currencyNames + `\b`)
-	// getCurrencyTextPattern matches "US Dollar", but not "Sterling Bank".
-	getCurrencyTextPattern = compileLazyPattern(`(?i)^[\pL (.]*` + currencyNames + `\)?$`)
 	// getStateValuePattern tells a status from a region, after the label "State".
 	getStateValuePattern = compileLazyPattern(`(?i)cancel|hold|reject|draft|pending|void|approv|block|delet|stop|suspend`)
 )
@@ -61,7 +55,8 @@ func (b *fileBuilder) checkTitleField(field titleField) error {
 	}
 	switch field.kind {
 	case labelTotal:
-		total, err := parseSpreadsheetAmount(field.joinedValue, b.options.Currency, b.options.DecimalSeparator)
+		prefix, number, suffix := splitAmount(field.joinedValue)
+		total, err := parseSpreadsheetAmount(trimCurrency(prefix)+number+trimCurrency(suffix), b.options.Currency, b.options.DecimalSeparator)
 		return cmp.Or(describeValue("total", field.joinedValue, err), b.checkControlSum("total", total))
 	case labelCount:
 		_, number, _ := splitAmount(field.value)
@@ -80,19 +75,6 @@ func (b *fileBuilder) checkTitleField(field titleField) error {
 		return b.options.checkDateCell(field.value)
 	}
 	return nil
-}
-
-// checkTitleCurrencies checks the field's codes, or without one, the symbols and names anywhere in its cells.
-func (b *fileBuilder) checkTitleCurrencies(field titleField) (err error) {
-	for _, code := range field.currencyCodes {
-		err = cmp.Or(err, b.checkCurrency(code))
-	}
-	for _, name := range getCurrencyNamePattern().FindAllString(strings.Join(field.writtenTexts, " "), -1) {
-		if len(field.currencyCodes) == 0 && !strings.HasPrefix(strings.ToUpper(name), b.options.Currency.Code) {
-			err = cmp.Or(err, b.checkCurrencyCell(name))
-		}
-	}
-	return err
 }
 
 // checkCurrencyName checks a currency that is not written as a code in upper case, such as "Euro", "978" or "$".

@@ -72,7 +72,7 @@ func TestSplitTitleTotalConfirmsNoAmount(t *testing.T) {
 	}
 	rows := "\n" + noteHeader + "U1,0,1,3500" // It may be cut.
 	checkRefusals(t, newOptions(t), map[string]string{
-		"Total,3500,50 kr" + rows:    "may be cut",
+		"Total,3500,50 ct" + rows:    "may be cut",
 		"Count,Total\n1,3500" + rows: "", `Total,"3500","1"` + rows: "", "Total,3500.00,1 payment" + rows: "",
 		"Count,Total\n1,3,500.00\n" + csvHeader + "U1,0,1,3500\n": "", "Total,Count\n3500,1\n" + csvHeader + "U1,0,1,3500\n": "",
 	})
