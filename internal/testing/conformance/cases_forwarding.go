@@ -12,6 +12,9 @@ import (
 // backlogBlockLimit exceeds every queue of these cases, so that it limits nothing.
 const backlogBlockLimit = 16_000
 
+// minBacklogLimit is the least limit of FORWARD-3, step 7.
+const minBacklogLimit = 256
+
 func getForwardingCases() []testCase {
 	return []testCase{
 		{"direct/forwarding_backlog", "FORWARD-3", checkBacklogForwarding},
@@ -61,32 +64,39 @@ func checkRepeatedForwarding(h *harness, segmentInterval time.Duration) {
 	}
 }
 
-// checkBacklogForwarding has one block in a long stall. The highest forwarded nonce shows the limit, whatever the node leaves out.
+// waitForEndNonce waits until the node has sent all that it sends for some slot from firstSlot on, and returns the highest forwarded
+// nonce plus 1. That shows the limit, whatever the node leaves out.
+func (h *harness) waitForEndNonce(server *directServer, firstSlot uint64) (endNonce uint64) {
+	h.waitForBatch(server, h.waitForBatch(server, firstSlot)+1)
+	for _, batch := range server.listBatches(firstSlot) {
+		for _, signed := range batch.Transfers {
+			endNonce = max(endNonce, signed.Transfer.Nonce+1)
+		}
+	}
+	return endNonce
+}
+
+// checkBacklogForwarding has a late block, which sets a build limit, and then one block in a long stall.
 func checkBacklogForwarding(h *harness) {
-	const minLimit, includedCount = 256, 1000
+	const lateCount, includedCount = 2000, 1000
 	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 2 * time.Second, maxTransfersPerBlock: backlogBlockLimit})
 	h.connectVoucher()
+	lateSlot := h.waitForNewSlot()
+	lateChain := h.chain.ExtendCertified(lateSlot, types.BlockBody{Transfers: h.buildTransfers(2, lateCount)})
+	h.waitForSlot(lateSlot + 1)
+	h.setChain(lateChain)
+	h.waitUntilSynced()
 	server := h.startDirectServer(h.newMemberOptions(unstakedMember))
 	transfers := h.submitPending(1, 5*includedCount)
-	// getEndNonce waits until the node has sent all that it sends for some slot from firstSlot on.
-	getEndNonce := func(firstSlot uint64) (endNonce uint64) {
-		h.waitForBatch(server, h.waitForBatch(server, firstSlot)+1)
-		for _, batch := range server.listBatches(firstSlot) {
-			for _, signed := range batch.Transfers {
-				endNonce = max(endNonce, signed.Transfer.Nonce+1)
-			}
-		}
-		return endNonce
-	}
-	expectEqual(h, "count of transfers that are forwarded after four slots without a block", getEndNonce(h.getClockSlot()+5), minLimit)
+	expectEqual(h, "count of transfers that are forwarded after four slots without a block", h.waitForEndNonce(server, h.getClockSlot()+5), minBacklogLimit)
 
 	slot := h.waitForNewSlot()
 	h.setChain(h.chain.ExtendCertified(slot, types.BlockBody{Transfers: transfers[:includedCount]}))
 	h.waitUntilSynced()
-	expectEqual(h, "count of transfers that are forwarded two slots after a block", getEndNonce(h.getClockSlot()+3)-includedCount, minLimit)
-	limit := getEndNonce(slot+1) - includedCount
-	h.expectTrue(minLimit < limit && limit <= 2*includedCount, "the node forwarded %d transfers for a slot after a block, expected %d to %d",
-		limit, minLimit+1, 2*includedCount)
+	expectEqual(h, "count of transfers that are forwarded two slots after a block", h.waitForEndNonce(server, h.getClockSlot()+3)-includedCount, minBacklogLimit)
+	limit := h.waitForEndNonce(server, slot+1) - includedCount
+	h.expectTrue(minBacklogLimit < limit && limit <= 2*includedCount, "the node forwarded %d transfers for a slot after a block, expected %d to %d",
+		limit, minBacklogLimit+1, 2*includedCount)
 }
 
 // checkSlowForwardingReader has a proposer's node that reads nothing before its slot.
