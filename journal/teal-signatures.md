@@ -128,3 +128,17 @@ A second reader derived the bounds of the five-limb code again and **found no fa
 | Reducing a key's scalar is sound for mixed order | It changes the sum by a point of small order, which the final test ignores |
 
 No test had a signature with mixed-order points, an s next to the group order that satisfies the equation, or limbs that mix zero with the bound. All three were added, and passed at once. Fuzzing ran 11,335 seeds of products against `math/big`, 13,567 sums against curve25519-voi and 18,201 batches against ed25519consensus. `puddlewick fuzz` ran 31,000 cases without a divergence. All of it ran on one processor model.
+
+## AVX2
+
+Many hosts lack AVX-512. There teal used the library, and Ed25519 took over a third of a node at 7,000 transfers/s. The eight-lane code now has a second set of field operations. Each 51-bit limb is split into two digits for AVX2's 32-bit multiplication, so points, tables, the key cache and Pippenger's method are unchanged. The right factor's magnitude must be at most 3, for which a doubling exchanged two factors.
+
+| One core with AVX-512 turned off, µs a signature in three runs | 64 | 256 | 2,000 |
+|---|---|---|---|
+| Library | 18.1 to 19.4 | 14.7 to 15.5 | 10.7 to 10.9 |
+| Products in Go (chosen) | 17.7 to 18.3 | 11.1 to 11.7 | 7.8 to 8.3 |
+| Products in assembly | 12.8 to 14.3 | 8.2 to 8.4 | 6.2 to 7.3 |
+
+**The assembly was a mistake:** the product is written in Go, and it failed the architecture test on the main branch until it was removed. It is faster because it multiplies by operands in an aligned table, while the compiler spills and reloads them. With it, a node at 7,000 transfers/s took 86 and 93 ms a segment instead of 114 and 111. The Go version was measured only in this benchmark. A prefetch of the next step's points, which also needs assembly, took `gatherLanes` from 2.8 and 2.0 ms a segment to 1.3 and 1.2, and went with it.
+
+The tests run twice on a processor with AVX-512, once for each set. They also passed under an emulated Haswell, with Go 1.26 and 1.27, which shows that no AVX-512 instruction is reached. No second reader has checked the bounds.

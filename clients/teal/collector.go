@@ -17,7 +17,7 @@ const (
 	// headroomBlockCount keeps the allocation of one block from starting a collection by itself.
 	headroomBlockCount = 2
 	// Outside a stall and its drain, the headroom is also healthyHeadroomBlockCount such blocks, up to maxHealthyHeadroomBytes. A
-	// slot allocates about ten times its transfers, and a collection costs as much as the import of 2,000 (journal/teal-cpu.md).
+	// slot allocates about ten times its transfers (journal/teal-cpu.md).
 	healthyHeadroomBlockCount = 12
 	maxHealthyHeadroomBytes   = 48 << 20
 	// It is also twice what a collection scans, up to maxHealthyScanHeadroomBytes. That matters with the links of 600 nodes.
