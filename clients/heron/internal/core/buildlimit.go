@@ -47,3 +47,5 @@ func (l *buildLimiter) getLimit() int {
 	}
 	return int(l.limit)
 }
+
+func (l *buildLimiter) hasLimit() bool { return l.getLimit() != math.MaxInt }

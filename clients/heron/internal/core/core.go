@@ -150,6 +150,7 @@ func New(options Options) *Core {
 	c.Pusher, c.Polls, c.Echo = &Pusher{core: c}, &PollRelay{core: c}, &HeadEcho{core: c}
 	c.Pool.Hooks = pool.Hooks{
 		OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify, IsProposing: c.Signers.isProposing,
+		HasBuildLimit: c.Builder.limiter.hasLimit,
 	}
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{

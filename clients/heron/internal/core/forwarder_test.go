@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -122,6 +123,32 @@ func TestConnectionGetsSmallBatchesAndNoTransferForTwoSlotsInARow(t *testing.T) 
 	checkEqual(t, "transfers on a new connection", takeAllBatches(s.Core, new(DeliveryCursor), getDelivery()), transfers...)
 	s.advanceClock(s.Config.Slots(1))
 	checkEqual(t, "transfers for slot 4", takeAllBatches(s.Core, &cursor, getDelivery()), transfers[:256]...)
+}
+
+// FORWARD-3, step 7: without a new head, a slot shows a backlog only while blocks arrive late.
+func TestSlotsWithoutAHeadLowerTheForwardLimitOnlyUnderABuildLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		blockAge       time.Duration
+		expectedCounts []int
+	}{
+		"absent proposers": {0, []int{2000, 2000, 2000, 2000, 2000}},
+		"late block":       {9 * time.Second, []int{2000, 2000, 2000, 256, 256}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStreamTest(t, 8192)
+			head := s.network.ExtendChain(s.first, 1, true, s.network.MakeTransfers(2, nil, 2000, 1)...)[0]
+			s.advanceClock(s.getTimeUntilSlot(head.Header.GetSlot()) + test.blockAge)
+			fixture.ImportBlocks(t, s.Chain, head)
+			s.submitTransfers(s.network.MakeTransfers(1, nil, 2000, 1)...)
+			var forwardedCounts []int
+			for range test.expectedCounts {
+				s.advanceClock(s.Config.Slots(1))
+				sent := s.Pool.AppendUnsent(nil, pool.ForwardRequest{Slot: s.Chain.GetCurrentSlot() + 1, IsResendDue: true})
+				forwardedCounts = append(forwardedCounts, len(sent))
+			}
+			checkEqual(t, "forwarded counts", forwardedCounts, test.expectedCounts...)
+		})
+	}
 }
 
 // FORWARD-6.

@@ -10,26 +10,36 @@ const (
 type slotHistory struct {
 	// queuedCount is their length at its start. includedCount is what new heads have taken from them, less what reorgs have returned.
 	queuedCount, includedCount int
+	hasNewHead                 bool
 }
 
 // backlogHistory compares the queues with what recent heads took from them. Pool.mutex guards it.
 type backlogHistory struct {
-	// slots runs from clockSlot backward.
+	// slots has clockSlot, and then the latest earlier slots that followClock has kept.
 	slots     [historySlots]slotHistory
 	clockSlot uint64
+	// keptSlotCount counts the slots that followClock has kept since start-up.
+	keptSlotCount uint64
 }
 
-// followClock precedes each change of the queues, which have queuedCount transfers.
-func (h *backlogHistory) followClock(clockSlot uint64, queuedCount int) {
+// followClock precedes each change of the queues, which have queuedCount transfers. It keeps a finished slot
+// without a new head only if hasBuildLimit: otherwise its proposer was absent, which says nothing about capacity.
+func (h *backlogHistory) followClock(clockSlot uint64, queuedCount int, hasBuildLimit bool) {
 	for range min(max(clockSlot, h.clockSlot)-h.clockSlot, historySlots) {
-		copy(h.slots[1:], h.slots[:])
+		if h.slots[0].hasNewHead || hasBuildLimit {
+			copy(h.slots[1:], h.slots[:])
+			h.keptSlotCount++
+		}
 		h.slots[0] = slotHistory{queuedCount: queuedCount}
 	}
 	h.clockSlot = clockSlot
 }
 
 // recordHead takes the number of transfers by which a new head has shortened the queues, which is negative after some reorgs.
-func (h *backlogHistory) recordHead(includedCount int) { h.slots[0].includedCount += includedCount }
+func (h *backlogHistory) recordHead(includedCount int) {
+	h.slots[0].includedCount += includedCount
+	h.slots[0].hasNewHead = true
+}
 
 // computeLimit returns how many of its held transfers the node forwards for a slot.
 func (h *backlogHistory) computeLimit(blockLimit int) int {
@@ -37,7 +47,7 @@ func (h *backlogHistory) computeLimit(blockLimit int) int {
 	for _, slot := range h.slots {
 		includedCount += slot.includedCount
 	}
-	if includedCount >= h.slots[historySlots-1].queuedCount {
+	if h.keptSlotCount < historySlots-1 || includedCount >= h.slots[historySlots-1].queuedCount {
 		return blockLimit
 	}
 	return min(blockLimit, max(minBacklogLimit, h.slots[1].includedCount, 2*h.slots[0].includedCount))

@@ -31,15 +31,44 @@ func TestForwardLimitFollowsInclusionInABacklog(t *testing.T) {
 		forwardedCounts, builtCounts = append(forwardedCounts, len(sent)), append(builtCounts, len(built))
 		return blocks[len(blocks)-1]
 	}
-	empty := importAndCount(network.ExtendChain(network.Genesis, 3, false)...)
-	empty = importAndCount(network.ExtendChain(empty, 1, false)...)
+	empty := network.Genesis
+	for range 4 {
+		empty = importAndCount(network.ExtendChain(empty, 1, false)...)
+	}
 	head := importAndCount(network.ExtendChain(empty, 1, false, own[:300]...)...)
 	importAndCount(network.ExtendChain(head, 1, false)...)
 	importAndCount(network.ExtendChain(empty, 3, false)...) // The reorg returns the 300.
-	if !slices.Equal(forwardedCounts, []int{1900, 256, 600, 300, 256}) || !slices.Equal(builtCounts, []int{1900, 1900, 1600, 1600, 1900}) {
-		t.Fatalf("forwarded counts=%v and built counts=%v, expected 1900, 256, 600, 300 and 256, and the whole queue", forwardedCounts, builtCounts)
+	if !slices.Equal(forwardedCounts, []int{1900, 1900, 1900, 256, 600, 300, 256}) || !slices.Equal(builtCounts, []int{1900, 1900, 1900, 1900, 1600, 1600, 1900}) {
+		t.Fatalf("forwarded counts=%v and built counts=%v, expected 1900 three times, 256, 600, 300 and 256, and the whole queue", forwardedCounts, builtCounts)
 	}
 	if count := len(New(p.chain, 0).AppendUnsent(nil, ForwardRequest{Slot: p.forwardSlot, IsResendDue: true})); count != 1900 {
 		t.Fatalf("forwarded count=%d after a restart, expected 1900", count)
+	}
+}
+
+// FORWARD-3, step 7: slots without a new head neither start nor end a backlog, unless there is a build limit.
+func TestBacklogHistoryKeepsOlderSlotsWhileProposersAreAbsent(t *testing.T) {
+	var history backlogHistory
+	var limits []int
+	for slot := range uint64(historySlots) {
+		history.followClock(slot+1, 10_000, false)
+		history.recordHead(700)
+	}
+	for _, slot := range []uint64{5, 6, 20} {
+		history.followClock(slot, 10_000, false)
+		limits = append(limits, history.computeLimit(8192))
+	}
+	history.followClock(21, 10_000, true)
+	if limits = append(limits, history.computeLimit(8192)); !slices.Equal(limits, []int{700, 700, 700, 256}) {
+		t.Fatalf("limits=%v, expected 700 three times, and 256 under a build limit", limits)
+	}
+}
+
+func TestReorgShowsNoBacklogBeforeThreeSlotsHaveCounted(t *testing.T) {
+	var history backlogHistory
+	history.followClock(9, 0, false)
+	history.recordHead(-500)
+	if limit := history.computeLimit(8192); limit != 8192 {
+		t.Fatalf("limit=%d, expected the block limit 8192", limit)
 	}
 }

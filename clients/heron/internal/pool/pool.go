@@ -55,6 +55,8 @@ type Hooks struct {
 	OnBatchWaiting, OnCandidates func()
 	// IsProposing reports whether an attached group is the proposer of the clock slot.
 	IsProposing func() bool
+	// HasBuildLimit reports whether late blocks have set a build limit (FORWARD-6).
+	HasBuildLimit func() bool
 }
 
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
@@ -111,18 +113,23 @@ type Pool struct {
 func New(c *chain.Chain, capacity int) *Pool {
 	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
 	p.candidates = newCandidateSet()
-	p.Hooks = Hooks{OnAccepted: func([]types.TransferID) {}, OnBatchWaiting: func() {}, OnCandidates: func() {}, IsProposing: func() bool { return true }}
+	p.Hooks = Hooks{
+		OnAccepted: func([]types.TransferID) {}, OnBatchWaiting: func() {}, OnCandidates: func() {},
+		IsProposing: func() bool { return true }, HasBuildLimit: func() bool { return false },
+	}
 	return p
 }
 
 // runLocked calls use with the pool locked and brought up to date with a chain that does not change.
 func (p *Pool) runLocked(use func(view *chain.View)) {
+	hasBuildLimit := p.Hooks.HasBuildLimit()
 	p.chain.Read(func(view *chain.View) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.backlog.followClock(p.chain.GetCurrentSlot(), p.queuedCount)
+		p.backlog.followClock(p.chain.GetCurrentSlot(), p.queuedCount, hasBuildLimit)
 		previousCount := p.queuedCount
 		isHeadFrozen, isHeadNew := p.chain.IsHeadFrozen(), true
+		isRootChanged := p.view != nil && view.Head.Root != p.view.Head.Root
 		followsHead := p.view != nil && !p.isHeadFrozen && !isHeadFrozen
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
 			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
@@ -141,8 +148,10 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
-		if followsHead {
+		if isHeadNew && followsHead {
 			p.backlog.recordHead(previousCount - p.queuedCount)
+		} else if isRootChanged {
+			p.backlog.recordHead(0) // The queues did not follow the head, so their change is no inclusion.
 		}
 		if isHeadNew {
 			p.detectOmission()
