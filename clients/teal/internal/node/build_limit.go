@@ -19,6 +19,8 @@ type buildLimit struct {
 	raisedSlot uint64
 }
 
+func (l *buildLimit) isSet() bool { return l.transferCount > 0 }
+
 func (l *buildLimit) getMaxCount() int { return cmp.Or(int(l.transferCount), types.MaxTransfers) }
 
 // noteImport takes the initial block of slot, which a ready node has imported delaySlots after that slot's start.

@@ -77,7 +77,7 @@ func (c *ChainService) publishChanges() {
 	if hasNewHead {
 		n.segments.noteHead(current.GetHead())
 		n.echoes.noteHead(current.GetHead())
-		c.pool.NoteClockSlot(n.GetClockSlot())
+		n.forwarding.noteClockSlot()
 		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
 		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
 		n.omissions.checkHead(current)

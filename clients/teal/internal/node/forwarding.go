@@ -69,6 +69,10 @@ func (f *forwardingService) startSlot() {
 	f.forwardTransfers(false)
 }
 
+func (f *forwardingService) noteClockSlot() {
+	f.node.Chain.pool.NoteClockSlot(f.node.GetClockSlot(), f.node.proposals.buildLimit.isSet())
+}
+
 // getPhase returns the current slot, which is 0 before genesis, and how far it has advanced.
 func (f *forwardingService) getPhase() (uint64, pool.Phase) {
 	n, clockSlot := f.node, f.node.GetClockSlot()
@@ -178,7 +182,7 @@ func (f *forwardingService) addStreamedNodes(targets *forwardingTargets) {
 func (f *forwardingService) forwardTransfers(isDue bool) {
 	n, service := f.node, f.node.Chain
 	slot, phase := f.getPhase()
-	service.pool.NoteClockSlot(n.GetClockSlot())
+	f.noteClockSlot()
 	queuedCount := service.pool.CountForwardable()
 	isSending := (queuedCount > 0 || f.isActive()) && service.state != syncer.StateSyncing
 	targets := f.updateTargets(slot, isSending)

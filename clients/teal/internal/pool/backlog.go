@@ -1,7 +1,7 @@
 package pool
 
 const (
-	// A node has a backlog if it has not drained, within backlogSlotCount clock slots, what it had queued at their start.
+	// A node has a backlog if it has not drained, within backlogSlotCount counted clock slots, what it had queued at their start.
 	backlogSlotCount    = 4
 	minBacklogPlanLimit = 256
 )
@@ -10,15 +10,20 @@ const (
 type slotProgress struct {
 	// queuedCount is their length at its start, and includedCount is included(k) of FORWARD-3.
 	queuedCount, includedCount int
+	// isCounted is true after a new head, or if the slot ended with a build limit. An absent proposer is no congestion.
+	isCounted bool
 }
 
-// NoteClockSlot must precede UpdateHead and UpdatePlan in each new clock slot.
-func (p *Pool) NoteClockSlot(slot int64) {
+// NoteClockSlot must precede UpdateHead and UpdatePlan in each new clock slot. hasBuildLimit is that of FORWARD-6.
+func (p *Pool) NoteClockSlot(slot int64, hasBuildLimit bool) {
 	if slot < p.clockSlot {
 		clear(p.recentSlots[:])
 	}
 	for range min(slot-p.clockSlot, backlogSlotCount) {
-		copy(p.recentSlots[1:], p.recentSlots[:])
+		if p.recentSlots[0].isCounted || hasBuildLimit {
+			p.recentSlots[0].isCounted = true
+			copy(p.recentSlots[1:], p.recentSlots[:])
+		}
 		p.recentSlots[0] = slotProgress{queuedCount: p.count}
 	}
 	p.clockSlot = slot
@@ -31,7 +36,7 @@ func (p *Pool) getPlanLimit() int {
 	for _, progress := range p.recentSlots {
 		includedCount += progress.includedCount
 	}
-	if includedCount >= p.recentSlots[backlogSlotCount-1].queuedCount {
+	if oldest := p.recentSlots[backlogSlotCount-1]; !oldest.isCounted || includedCount >= oldest.queuedCount {
 		return p.blockLimit
 	}
 	return min(p.blockLimit, max(minBacklogPlanLimit, p.recentSlots[1].includedCount, 2*p.recentSlots[0].includedCount))

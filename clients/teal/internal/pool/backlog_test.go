@@ -21,7 +21,7 @@ func TestForwardingFollowsInclusionInABacklogAndBuildsDoNot(t *testing.T) {
 	branch := f.genesis.Fork()
 	expectPlan := func(slot int64, includedCount, expectedCount int) {
 		t.Helper()
-		f.NoteClockSlot(slot)
+		f.NoteClockSlot(slot, true)
 		if includedCount > 0 {
 			included := transfers[branch.State.GetNonce(0)*types.TransferSize:][:includedCount*types.TransferSize]
 			branch.Extend(1, state.Candidates{}, included)
@@ -45,5 +45,31 @@ func TestForwardingFollowsInclusionInABacklogAndBuildsDoNot(t *testing.T) {
 	expectPlan(8, 1100, minBacklogPlanLimit)
 	if limit := f.getPlanLimit(); limit != blockLimit {
 		t.Errorf("limit=%d after the drain, expected %d", limit, blockLimit)
+	}
+}
+
+func TestSlotWithoutANewHeadOrABuildLimitMakesNoBacklog(t *testing.T) {
+	const blockLimit = 4000
+	f := newFixture(t, blockLimit)
+	f.network.MaxTransfersPerBlock = blockLimit
+	f.updateLimits(f.current.Head)
+	f.checkSubmit(f.genesis.SignSequence(f.random, 0), "pending")
+	branch := f.genesis.Fork()
+	for _, step := range []struct {
+		slot                      int64
+		hasBuildLimit, hasNewHead bool
+		expected                  int
+	}{
+		{1, false, true, blockLimit}, {2, false, false, blockLimit}, {3, false, false, blockLimit}, {9, false, true, blockLimit},
+		{10, false, false, blockLimit}, {11, false, false, blockLimit}, {12, true, false, minBacklogPlanLimit}, {20, false, false, minBacklogPlanLimit},
+	} {
+		f.NoteClockSlot(step.slot, step.hasBuildLimit)
+		if step.hasNewHead {
+			branch.Extend(1, state.Candidates{}, nil)
+			f.setHead(branch, true, nil)
+		}
+		if limit := f.getPlanLimit(); limit != step.expected {
+			t.Errorf("step=%+v: limit=%d", step, limit)
+		}
 	}
 }

@@ -152,6 +152,7 @@ func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 		updateQueues = p.Reload
 	}
 	oldCount := p.count
+	p.recentSlots[0].isCounted = true
 	if err := updateQueues(head); err != nil {
 		return err
 	}
