@@ -85,7 +85,7 @@ func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 }
 
 // getBuildDeadlineMs returns the end of a request that is made now. A segment without an early lock is finalized only through
-// the next block, and in an idle network no backup would make that. So only transfers that are already waiting get one.
+// the next block, which could as well include a new transfer itself. So only transfers that are already waiting get one.
 func (c *Core) getBuildDeadlineMs(position types.Position) int64 {
 	deadlineMs := c.getRequestDeadlineMs(position)
 	if isViewChange(position) {
