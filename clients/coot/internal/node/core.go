@@ -173,6 +173,7 @@ func newCore(options coreOptions) (n *core, err error) {
 		proposers := n.chain.ListSlotProposers(n.network.GetNonNegativeSlot(n.clock.Now()))
 		return slices.ContainsFunc(proposers, func(proposer chain.SlotProposer) bool { return n.signers.HasGroup(proposer.GroupID) })
 	}
+	n.pool.HasBuildLimit = func() bool { return n.proposer.buildLimit.getTransferCount() != math.MaxInt }
 	n.pool.HandleQueued = func() {
 		n.signers.BuildInputs.Notify()
 		if n.pool.IsStreaming() {

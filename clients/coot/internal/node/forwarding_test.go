@@ -74,9 +74,25 @@ func TestNodeThatIsNotStreamingSendsMoreWithEachHead(t *testing.T) {
 	f := newStreamingFixture(t, 1000)
 	transfers := signTransfers(f.NewSender(0), 1000)
 	f.submitTransfers(transfers)
+	tip := f.Genesis
+	for slot := uint64(2); slot <= 4; slot++ {
+		tip = f.importInitial(tip, slot)
+		f.core.forwarder.Step()
+	}
 	f.clock.Set(f.GetSlotStart(9).Add(f.GetDuration(timing.ResendOffset)))
 	logs := map[uint64]*frameLog{1: f.ensureLog(f.acceptRoute(10, 99).Nodes[0].PublicKey)}
 	f.expectForwarded("backlog", logs, [5]int{256})
-	f.importInitial(f.Genesis, 8, transfers[:200]...)
+	f.importInitial(tip, 8, transfers[:200]...)
 	f.expectForwarded("new head", logs, [5]int{2*200 - 256})
+}
+
+func TestSlotWithoutANewHeadCountsTowardABacklogOnlyUnderABuildLimit(t *testing.T) {
+	for name, test := range map[string]struct{ lateCount, expectedCount int }{"absent proposers": {0, 1000}, "late block": {2000, 256}} {
+		f := newStreamingFixture(t, 4096)
+		f.submitTransfers(signTransfers(f.NewSender(0), 1000))
+		f.importAfter(2, f.Genesis, 1, signTransfers(f.NewSender(1), test.lateCount))
+		f.core.forwarder.Step()
+		f.clock.Set(f.GetSlotStart(9).Add(f.GetDuration(timing.ResendOffset)))
+		f.expectForwarded(name, map[uint64]*frameLog{1: f.ensureLog(f.acceptRoute(10, 99).Nodes[0].PublicKey)}, [5]int{test.expectedCount})
+	}
 }

@@ -36,11 +36,14 @@ type backlogTracker struct {
 	viewChange atomic.Pointer[types.Block]
 	// importedAt is the monotonic time of the latest import.
 	importedAt atomic.Int64
-	// includedCounts has the number of transfers by which new heads have shortened the queues in clockSlot and in the slots before it.
+	// includedCounts has the number of transfers by which new heads have shortened the queues in clockSlot and in the earlier slots that count.
 	includedCounts [backlogWindowSlots]int
 	// queuedCounts has the length of the queues at the start of those slots.
 	queuedCounts [backlogWindowSlots]int
 	clockSlot    uint64
+	// hasNewHead is about clockSlot. countedSlotCount is the number of earlier slots that have counted.
+	hasNewHead       bool
+	countedSlotCount int
 }
 
 // NoteImport is called with each imported block and its post-state.
@@ -64,11 +67,15 @@ func (p *Pool) NoteImport(block *types.Block, post *state.State) {
 }
 
 // noteQueueLength is called before each change of the queues, so the first call in a slot has their length at its start.
-func (b *backlogTracker) noteQueueLength(clockSlot uint64, queuedCount int) {
+// An ended slot counts only with a new head or a build limit, because an absent proposer is no congestion (FORWARD-3).
+func (b *backlogTracker) noteQueueLength(clockSlot uint64, queuedCount int, hasBuildLimit func() bool) {
 	for range min(clockSlot-b.clockSlot, backlogWindowSlots) {
-		copy(b.queuedCounts[1:], b.queuedCounts[:])
-		copy(b.includedCounts[1:], b.includedCounts[:])
-		b.queuedCounts[0], b.includedCounts[0] = queuedCount, 0
+		if b.hasNewHead || hasBuildLimit() {
+			copy(b.queuedCounts[1:], b.queuedCounts[:])
+			copy(b.includedCounts[1:], b.includedCounts[:])
+			b.countedSlotCount++
+		}
+		b.queuedCounts[0], b.includedCounts[0], b.hasNewHead = queuedCount, 0, false
 	}
 	b.clockSlot = clockSlot
 }
@@ -79,7 +86,7 @@ func (p *Pool) getBacklogLimit() int {
 	for _, count := range includedCounts {
 		includedCount += count
 	}
-	if includedCount >= p.backlog.queuedCounts[backlogWindowSlots-1] {
+	if p.backlog.countedSlotCount < backlogWindowSlots-1 || includedCount >= p.backlog.queuedCounts[backlogWindowSlots-1] {
 		return p.queues.blockLength
 	}
 	return min(p.queues.blockLength, max(MinOverloadedLength, includedCounts[1], 2*includedCounts[0]))

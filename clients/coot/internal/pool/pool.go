@@ -124,6 +124,8 @@ type Pool struct {
 	HandleQueued, HandleVerified func()
 	// IsProposing reports whether an attached group is the proposer of the clock slot. The same rules apply to it.
 	IsProposing func() bool
+	// HasBuildLimit reports whether the node has a limit by FORWARD-6. The same rules apply to it.
+	HasBuildLimit func() bool
 	// Arrivals has the times at which the unfinalized transfers were accepted.
 	Arrivals Arrivals
 	// nextVerificationAt belongs to VerifyStreamedCandidates.
@@ -174,7 +176,8 @@ type Pool struct {
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
 		CandidateSignal: limits.NewSignal(), HandleQueued: func() {}, HandleVerified: func() {}, IsProposing: func() bool { return true },
-		chain: blockChain, clock: timeSource, log: &markedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
+		HasBuildLimit: func() bool { return false },
+		chain:         blockChain, clock: timeSource, log: &markedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
 		batcher:       parallel.Batcher[verify.TransferCheck]{Verify: blockChain.Processor.FindRefusedTransfers},
 		verifiedParts: limits.NewCache[[sha256.Size]byte, struct{}](maxVerifiedParts),
 		resubmitted:   limits.NewCache[[sha256.Size]byte, struct{}](resubmittedLength),
@@ -222,7 +225,7 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 	old, oldFinalized := p.view, p.view.FinalizedState
 	p.setView(p.chain.GetView())
 	queuedCount, isReorg := p.queues.countAll(), p.view.ReorgCount != old.ReorgCount
-	p.backlog.noteQueueLength(p.chain.Network.GetNonNegativeSlot(p.clock.Now()), queuedCount)
+	p.backlog.noteQueueLength(p.chain.Network.GetNonNegativeSlot(p.clock.Now()), queuedCount, p.HasBuildLimit)
 	if isReorg || p.view.Head.Root != old.Head.Root {
 		if isReorg {
 			if p.view.ReorgCount > old.ReorgCount+1 || p.view.OrphanedRoot != old.Head.Root {
@@ -233,6 +236,7 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 		} else {
 			p.followHead(old.HeadState)
 		}
+		p.backlog.hasNewHead = true
 		p.backlog.includedCounts[0] += queuedCount - p.queues.countAll()
 		p.expireCandidates()
 	}

@@ -370,6 +370,7 @@ func TestForwardingFollowsInclusionInABacklog(t *testing.T) {
 	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
 	f.chain = f.OpenChain(new(memstore.Store), chain.Options{})
 	f.restartNode()
+	f.pool.HasBuildLimit = func() bool { return true } // Every slot counts.
 	own := signMany(f.NewSender(0), queuedCount)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
 	expectSent := func(name string, clockSlot int64, expected int) {
