@@ -306,3 +306,32 @@ func TestNodeThatIsBehindFinalizesEachSegmentAsItImportsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyViewChangeFinalizesTheTransfersOfAnEarlierSlot(t *testing.T) {
+	for name, test := range map[string]struct {
+		slot                 uint64
+		transferCount        int
+		isFinalized, isBuilt bool
+	}{
+		"unfinalized transfer": {2, 1, false, true}, "finalized during the wait": {2, 1, true, false},
+		"empty parent": {2, 0, false, false}, "parent of the same slot": {1, 1, false, false},
+	} {
+		f := newStreamingFixture(t, 16)
+		parent := f.ExtendSegment(f.importInitial(f.Genesis, 1, signTransfers(f.NewSender(1), 1)...), signTransfers(f.NewSender(0), test.transferCount)...)
+		f.ImportBlocks(f.core.chain, parent)
+		f.deliverCertificate(f.CertifyBlock(parent))
+		f.clock.Set(f.GetSlotStart(int64(test.slot)))
+		f.core.syncer.Step(t.Context())
+		if test.isFinalized {
+			f.clock.duringWait = func() { f.deliverCertificate(f.FinalizeBlock(parent)) }
+		}
+		signer, start := f.attachSigner(f.core.chain.GetHeadSchedule().GetBackup(test.slot+1)), f.clock.Elapsed()
+		built := signer.requestProposal(wire.NewFrame(direct.KindSegmentRequest, &types.SegmentRequest{
+			Position: types.NewSegmentPosition(test.slot, 1, 1), ParentRoot: parent.Root, WaitMs: 100, TimeoutMs: 1000,
+		}))
+		if (built != nil) != test.isBuilt || built != nil && built.Block.Header.JustifiedPosition != parent.Header.Position {
+			t.Errorf("SEGMENT-BUILD-1: %s: manifest=%v, expected is_built=%t, with the parent's certificate", name, built, test.isBuilt)
+		}
+		f.expectElapsed(name, start, map[bool]time.Duration{true: 100 * time.Millisecond, false: time.Second}[test.isBuilt])
+	}
+}

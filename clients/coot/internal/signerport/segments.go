@@ -42,6 +42,7 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 	maxMs := uint64(p.chain.Network.GetDuration(timing.MaxSegmentRequest).Milliseconds())
 	timeoutAt := p.clock.Elapsed() + time.Duration(min(request.TimeoutMs, maxMs))*time.Millisecond
 	waitTime := time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond
+	waitEndsAt := p.clock.Elapsed() + waitTime
 	// dueAt is clock.Never while no transfer is includable.
 	dueAt := clock.Never
 	for {
@@ -59,10 +60,14 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 		} else {
 			dueAt = clock.Never
 		}
-		if now >= dueAt && len(plan.Certificates) > 0 {
+		mayBeEmpty := request.Position.IsViewChange() && plan.Parent.Header.GetSlot() < slot
+		if len(plan.Certificates) > 0 && (now >= dueAt || mayBeEmpty && now >= waitEndsAt && p.hasUnfinalizedTransfer(plan.Parent)) {
 			return plan
 		}
 		wakeAt := timeoutAt
+		if mayBeEmpty && waitEndsAt > now {
+			wakeAt = min(wakeAt, waitEndsAt)
+		}
 		if dueAt > now {
 			wakeAt = min(wakeAt, dueAt)
 		}
@@ -70,6 +75,15 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 			return nil
 		}
 	}
+}
+
+// hasUnfinalizedTransfer reports whether a block needs a child: without an early lock, only a later block finalizes it (SEGMENT-VOTE-1).
+func (p *Port) hasUnfinalizedTransfer(entry *chain.Entry) bool {
+	if !entry.Header.Position.IsAfter(p.chain.GetView().Finalized.Header.Position) {
+		return false
+	}
+	firstPart, err := p.chain.Tree.ReadPart(entry, 0)
+	return err == nil && len(firstPart) > 0
 }
 
 // isSlotEnded reports whether a plan's parent is bulk. Its state shows a full slot also if it was imported before a restart.
