@@ -19,6 +19,7 @@ type segmentJob struct {
 	parent      *store.Entry
 	parentState *state.State
 	wait        time.Duration
+	requestedAt time.Duration
 	deadline    time.Duration
 	getLinkWait func() time.Duration
 	// buildAt is wait after the time since which a transfer has been includable, if hasIncludable.
@@ -41,7 +42,8 @@ func (s *Signer) newSegmentJob(request *wire.SegmentRequest) *Job {
 	}
 	maxTimeoutMs := maxSegmentTimeoutSlots * c.Config.SlotDurationMs
 	job.wait = time.Duration(min(request.WaitMs, maxTimeoutMs+1)) * time.Millisecond
-	job.deadline = c.Chain.Clock.Monotonic() + time.Duration(min(request.TimeoutMs, maxTimeoutMs))*time.Millisecond
+	job.requestedAt = c.Chain.Clock.Monotonic()
+	job.deadline = job.requestedAt + time.Duration(min(request.TimeoutMs, maxTimeoutMs))*time.Millisecond
 	return &Job{GetWait: job.getWait, Run: job.buildAndRespond, IsConcurrent: true}
 }
 
@@ -62,14 +64,26 @@ func (j *segmentJob) getWait() time.Duration {
 	if !hadIncludable {
 		j.buildAt = now + j.wait
 	}
-	if !j.hasIncludable || j.buildAt > j.deadline || c.Chain.Proposals.FindCertificate(j.parent.Root) == nil {
+	buildAt, isNeeded := j.buildAt, j.hasIncludable
+	if j.isNeededForFinality() {
+		buildAt, isNeeded = j.requestedAt+j.wait, true
+	}
+	if !isNeeded || buildAt > j.deadline || c.Chain.Proposals.FindCertificate(j.parent.Root) == nil {
 		return j.deadline - now
 	}
 	if wait := j.getLinkWait(); wait > 0 {
 		return min(j.deadline-now, wait)
 	}
-	j.isBuildDue = now >= j.buildAt
-	return j.buildAt - now
+	j.isBuildDue = now >= buildAt
+	return buildAt - now
+}
+
+// isNeededForFinality reports whether the job is a view change that is built even without a transfer, since the
+// parent's transfers may be finalized only through a later block (SEGMENT-BUILD-1, step 2).
+func (j *segmentJob) isNeededForFinality() bool {
+	parentPosition := j.parent.Header.Position
+	return j.position.IsViewChange() && j.position.IsFirstInSlot(parentPosition) && j.parent.TransferCount > 0 &&
+		parentPosition.IsAfter(j.signer.core.Chain.GetView().Finalized.Header.Position)
 }
 
 func (j *segmentJob) buildAndRespond() {

@@ -563,6 +563,66 @@ func TestViewChangeTakesAtMostWhatIsPushed(t *testing.T) {
 	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, wire.MaxPushedTransfers)
 }
 
+func TestEmptyViewChangeNeedsAnUnfinalizedParentOfAnEarlierSlotWithATransfer(t *testing.T) {
+	const wait, timeout = 200 * time.Millisecond, time.Second
+	for name, test := range map[string]struct {
+		slot                                                   uint64
+		isParentEmpty, isFinalized, isCertificateLate, isBuilt bool
+	}{
+		"unfinalized parent":        {slot: 2, isBuilt: true},
+		"late certificate":          {slot: 2, isCertificateLate: true, isBuilt: true},
+		"finalized during the wait": {slot: 2, isFinalized: true},
+		"empty parent":              {slot: 2, isParentEmpty: true},
+		"parent of the same slot":   {slot: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStreamTest(t, 16)
+			var transfers []types.SignedTransfer
+			if !test.isParentEmpty {
+				transfers = s.network.MakeTransfers(1, nil, 1, 5)
+			}
+			parent := s.network.ContinueSlot(s.first, transfers...)
+			fixture.ImportBlocks(t, s.Chain, parent)
+			if !test.isCertificateLate {
+				s.certifyBlock(parent)
+			}
+			s.advanceClock(s.Config.Slots(int(test.slot) - 1))
+			position := types.NewSegmentPosition(test.slot, 1, 1)
+			backup := parent.State.GetSchedule().GetSegmentProposer(s.Chain.Rules.GenesisRoot, position)
+			s.signer = attachSigner(t, s.testNode, backup, backup)
+			job := s.signer.submitFrame(wire.KindSegmentRequest, &wire.SegmentRequest{
+				Position: position, ParentRoot: parent.Root, WaitMs: uint64(wait.Milliseconds()), TimeoutMs: uint64(timeout.Milliseconds()),
+			})
+			if job == nil {
+				t.Fatal("the request was refused")
+			}
+			if test.isFinalized || test.isBuilt && !test.isCertificateLate {
+				s.checkWait(job, wait)
+			}
+			if test.isFinalized {
+				s.Chain.AddCertificate(s.network.MakeBlockProof(parent), parent.State.Committee)
+			}
+			s.advanceClock(wait)
+			if test.isCertificateLate {
+				s.checkWait(job, timeout-wait)
+				s.certifyBlock(parent)
+			}
+			if !test.isBuilt {
+				s.checkWait(job, timeout-wait)
+				s.advanceClock(timeout - wait)
+			}
+			manifest := s.takeProposal(job)
+			if (manifest != nil) != test.isBuilt {
+				t.Fatalf("manifest=%+v, expected isBuilt=%t", manifest, test.isBuilt)
+			}
+			if test.isBuilt && (manifest.TransferCount != 0 || manifest.Block.Header.Position != position ||
+				manifest.Block.Body.GetCertificate().Data.BlockRoot != parent.Root) {
+				t.Fatalf("manifest=%+v, expected position=%d, no transfer and the parent's certificate", manifest, position)
+			}
+		})
+	}
+}
+
 func TestNodeThatIsBehindFinalizesEachSegmentAtItsImport(t *testing.T) {
 	s := newStreamTest(t, 16)
 	second := s.network.ContinueSlot(s.first)
