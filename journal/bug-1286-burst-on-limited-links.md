@@ -10,6 +10,6 @@ Found by an independent test of the system at its limits (model-labelled).
 
 **Test.** The conformance cases `direct/forwarding_repeat`, `segments/forwarding_repeat`, `direct/forwarding_backlog`, `direct/forwarding_slow_reader` and `direct/build_limit` each fail on all three clients without the fix. The script passed three times of three, with a last backlog of 2,419, 9,866 and 394.
 
-**Cost.** A transfer that a receiver has dropped, without a reorg or a view change that its sender sees, is sent there again after two slots instead of one. After two slots without a block, a backlog restarts from 256 transfers a holder, and doubles with each block or segment. One late block lowers a builder's limit, at most to a sixteenth of the block limit or 1,024; four early ones restore it. A faulty proposer can cause that too.
+**Cost.** A transfer that a receiver has dropped, without a reorg or a view change that its sender sees, is sent there again after two slots instead of one. After a late block and two slots without a block ([1720](bug-1720-empty-slots-reset-forwarding.md)), a backlog restarts from 256 transfers a holder, and doubles with each block or segment. One late block lowers a builder's limit, at most to a sixteenth of the block limit or 1,024; four early ones restore it. A faulty proposer can cause that too.
 
 **What remains.** The burst's first blocks are still full, so finality paused for about 15 s in two of those runs. Nodes of 0.4.0 keep their behaviour: with two of the four, the backlog still grew (one run). Nothing refuses at admission.

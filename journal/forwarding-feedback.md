@@ -94,3 +94,18 @@ Four cores of a shared machine. "Before" is `e557393c`.
 The starved runs are worse in four of six pairs. In the worst, a builder took only 93 transfers into an initial segment during a backlog; we did not find out why.
 
 **Not run:** 600 nodes, and 40,000/s with a core for each node. At 600 nodes, R removes up to three of the five routes from each slot's repetition, and B acts only on blocks that are imported after their slot. Imports take most of those hosts' CPU time, and nothing here makes them cheaper, so expect no higher limit than 7,000/s from this change.
+
+## Absent proposers
+
+The rule above took every empty slot for congestion ([bug 1720](bug-1720-empty-slots-reset-forwarding.md)). That bug's script counts the slots with a block that leave over two slots of load unincluded, and passes at 3 or less. It either pauses all signers for 5 slots, or stops half of them for 30. The prototypes were heron again, and up to 14 networks shared eight cores of a busy machine. Each figure is one run.
+
+| Which slots without a new head count | Pause | Half stopped | 1286's last backlog, in thousands |
+|---|---|---|---|
+| All, as before | 6 | 7 | 17, 17, 12, 0.5 |
+| None | 2 | 2 | 37, 17, 18 |
+| **Those that end with a build limit** | 1 | 0 | 0.3, 12, 18, 0.3, 14, 14, 8 |
+| All, also earlier ones, while there is a build limit | 2 | 1 | 7, 21, 36, 5 |
+| The three clients with the chosen rule (`e344aa7a`) | 1, 1 | 0, 1 | 0.3, 7, 0.5, 16, and one pass whose figure we did not read |
+| 0.4.0 | 4, 1 | 0 | |
+
+The chosen rule is the only one that passed both scripts in every run. The two others each failed 1286's once, which is weak evidence; the last also needs a second history. We did not try to apply step 7 only under a build limit, since holders would then send whole blocks in every backlog whose blocks are in time. The earlier tables were measured before this change.

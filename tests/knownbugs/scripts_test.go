@@ -13,7 +13,7 @@ import (
 )
 
 // scriptBugs are the open bugs that a finder's script shows. They run only if PUDDLEWICK_BUG is their number or "scripts".
-var scriptBugs = []string{"1140", "1161", "1280", "1281", "1282", "1285", "1286", "1287", "1340"}
+var scriptBugs = []string{"1140", "1161", "1280", "1281", "1282", "1285", "1287", "1340"}
 
 func listScriptReproductions(bug string) (rows []reproduction) {
 	for _, number := range scriptBugs {

@@ -18,6 +18,7 @@ const minBacklogLimit = 256
 func getForwardingCases() []testCase {
 	return []testCase{
 		{"direct/forwarding_backlog", "FORWARD-3", checkBacklogForwarding},
+		{"direct/forwarding_absent_proposers", "FORWARD-3", checkAbsentProposerForwarding},
 		{"direct/forwarding_repeat", "FORWARD-3", func(h *harness) { checkRepeatedForwarding(h, slotDuration) }},
 		{"segments/forwarding_repeat", "FORWARD-3 SEGMENT-FORWARD-1", func(h *harness) { checkRepeatedForwarding(h, slotDuration/10) }},
 		{"direct/forwarding_slow_reader", "FORWARD-3", checkSlowForwardingReader},
@@ -97,6 +98,22 @@ func checkBacklogForwarding(h *harness) {
 	limit := h.waitForEndNonce(server, slot+1) - includedCount
 	h.expectTrue(minBacklogLimit < limit && limit <= 2*includedCount, "the node forwarded %d transfers for a slot after a block, expected %d to %d",
 		limit, minBacklogLimit+1, 2*includedCount)
+}
+
+// checkAbsentProposerForwarding has no late block, so only slots with a block can start a backlog.
+func checkAbsentProposerForwarding(h *harness) {
+	const queuedCount = 2000
+	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 2 * time.Second, maxTransfersPerBlock: backlogBlockLimit})
+	h.connectVoucher()
+	server := h.startDirectServer(h.newMemberOptions(unstakedMember))
+	h.submitPending(1, queuedCount)
+	expectEqual(h, "count of transfers that are forwarded after four slots without a block", h.waitForEndNonce(server, h.getClockSlot()+5), queuedCount)
+	for range 4 {
+		h.extendAt(h.waitForNewSlot())
+		h.waitUntilSynced()
+		h.waitForSlot(h.getClockSlot() + 1)
+	}
+	expectEqual(h, "count of transfers that are forwarded after four empty blocks", h.waitForEndNonce(server, h.getClockSlot()+2), minBacklogLimit)
 }
 
 // checkSlowForwardingReader has a proposer's node that reads nothing before its slot.
