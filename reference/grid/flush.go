@@ -115,7 +115,9 @@ func (n *Node) isFlushDue(r *round) bool {
 	ratio := min(float64(r.getWeight(own)-r.getWeight(present))/float64(r.getWeight(present)), maxMissingRatio)
 	delayMs := float64(max(getSpreadMs(votes), getSpreadMs(n.getBlockVotes(r)))) + tickMs*(1+ratio*ratio)
 	if r.flushCount > 0 {
-		return containsAll(present, own) || hasWaited(r.lastFlushMs, math.Ldexp(delayMs, r.flushCount))
+		expected := n.getExpectedGroups(r)
+		hasLastExpectedGroup := containsAll(present, expected) && !containsAll(r.flushedGroups, expected)
+		return containsAll(present, own) || hasLastExpectedGroup || hasWaited(r.lastFlushMs, math.Ldexp(delayMs, r.flushCount))
 	}
 	for index, vote := range votes {
 		if 4*r.getWeight(getGroups(votes[:index+1])) >= 3*r.getWeight(own) && hasWaited(vote.arrivalMs, tickMs) {
