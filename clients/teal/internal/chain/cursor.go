@@ -116,6 +116,12 @@ func (c *Chain) loadBlock(root types.Root) (*types.SignedBlock, error) {
 	return block, nil
 }
 
+// HasTransfers reads the stored block of entry, and reports whether it has a transfer.
+func (c *Chain) HasTransfers(entry *Entry) (bool, error) {
+	block, err := c.loadBlock(entry.Root)
+	return err == nil && block.Body.Transfers.Len() > 0, err
+}
+
 // replayBlock applies a stored block without its signatures. Its error is never a rejection.
 func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot state.RootFunc) error {
 	block, err := c.loadBlock(root)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -171,14 +172,62 @@ func (s *segmentService) hasIncludable(parent *chain.Entry, slot uint64) (hasInc
 	return hasIncludable
 }
 
+// transferWait is the state of one request's wait for an includable transfer (SEGMENT-BUILD-1, step 2).
+// Its methods require the ChainService's lock.
+type transferWait struct {
+	service  *segmentService
+	position types.Position
+	// delay is the request's wait_ms.
+	delay                        time.Duration
+	requestedAt, includableSince time.Time
+	// parentHasTransfers is valid if isParentRead, so that the parent's block is read at most once.
+	isParentRead, parentHasTransfers bool
+}
+
+// getRemaining returns the time until the next test, which is not positive if the wait has ended.
+func (w *transferWait) getRemaining(parent *chain.Entry) time.Duration {
+	n := w.service.node
+	// A parent without an early lock is finalized only through a later block, so an idle network must build one.
+	if !w.position.IsViewChange() || parent.Header.GetSlot() >= w.position.GetSlot() || parent == n.Chain.chain.GetFinalized() {
+		return w.getIncludableDelay(parent)
+	}
+	if remaining := w.delay - time.Since(w.requestedAt); remaining > 0 {
+		return min(remaining, w.getIncludableDelay(parent))
+	}
+	if !w.isParentRead {
+		hasTransfers, err := n.Chain.chain.HasTransfers(parent)
+		n.ExitOnError(err)
+		w.isParentRead, w.parentHasTransfers = true, hasTransfers
+	}
+	if w.parentHasTransfers {
+		return 0
+	}
+	return w.getIncludableDelay(parent)
+}
+
+// getIncludableDelay returns the time until a transfer has been includable for w.delay, or the maximum duration if none is.
+func (w *transferWait) getIncludableDelay(parent *chain.Entry) time.Duration {
+	// A backup's parent is often no longer the head, and each test would then revert and replay a block.
+	if remaining := w.delay - time.Since(w.includableSince); remaining > 0 {
+		return remaining
+	}
+	if !w.service.hasIncludable(parent, w.position.GetSlot()) {
+		w.includableSince = time.Time{}
+		return math.MaxInt64
+	}
+	if w.includableSince.IsZero() {
+		w.includableSince = time.Now()
+	}
+	return w.delay - time.Since(w.includableSince)
+}
+
 // serveRequest returns the requested segment or nil, and false if ctx has ended before that.
 func (s *segmentService) serveRequest(ctx context.Context, session *signerSession, request *wire.SegmentRequest) (block *types.SignedBlock, isAnswered bool) {
 	n, slot := s.node, request.Position.GetSlot()
 	maxMs := uint64(n.getSlotDuration(maxSegmentTimeout).Milliseconds())
 	deadline := time.Now().Add(time.Duration(min(request.TimeoutMs, maxMs)) * time.Millisecond)
-	delay := time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond
-	var includableSince time.Time
-	if delay == 0 {
+	wait := transferWait{service: s, position: request.Position, requestedAt: time.Now(), delay: time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond}
+	if wait.delay == 0 {
 		n.candidates.verifyCollected()
 	}
 	isAnswered = s.waitUntil(ctx, func() time.Duration {
@@ -186,18 +235,7 @@ func (s *segmentService) serveRequest(ctx context.Context, session *signerSessio
 		if parent == nil {
 			return 0
 		}
-		// A backup's parent is often no longer the head, and each test would then revert and replay a block.
-		if remaining := delay - time.Since(includableSince); remaining > 0 {
-			return min(remaining, time.Until(deadline))
-		}
-		if !s.hasIncludable(parent, slot) {
-			includableSince = time.Time{}
-			return time.Until(deadline)
-		}
-		if includableSince.IsZero() {
-			includableSince = time.Now()
-		}
-		if remaining := delay - time.Since(includableSince); remaining > 0 {
+		if remaining := wait.getRemaining(parent); remaining > 0 {
 			return min(remaining, time.Until(deadline))
 		}
 		if !n.Chain.chain.HasCertificate(parent.GetVoteData()) {

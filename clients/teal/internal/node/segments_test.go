@@ -328,6 +328,58 @@ func TestViewChangeIsBuiltDuringAnImportAndFitsAPush(t *testing.T) {
 	})
 }
 
+func TestViewChangeNeedsNoTransferOnAnUnfinalizedParentOfAnEarlierSlot(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		slot                        uint64
+		parentSenders               []uint64
+		isFinalized, isTransferLate bool
+		expectedCount               int
+	}{
+		{name: "unfinalized parent", slot: 2, parentSenders: []uint64{1}, expectedCount: 1},
+		{name: "transfer during wait_ms", slot: 2, parentSenders: []uint64{1}, isTransferLate: true, expectedCount: 1},
+		{name: "parent finalized during wait_ms", slot: 2, parentSenders: []uint64{1}, isFinalized: true},
+		{name: "empty parent", slot: 2},
+		{name: "parent of the same slot", slot: 1, parentSenders: []uint64{1}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newStreamingFixture(t, 100)
+				// The grandparent's transfer must not count as the parent's.
+				for _, senders := range [][]uint64{{3}, test.parentSenders} {
+					testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), senders...))))
+				}
+				f.Chain.addCertificate(&f.builder.CertifyBlock()[0])
+				f.clockSlot.Store(int64(test.slot))
+				backup, position := f.builder.Fork(), types.NewSegmentPosition(test.slot, 1, 1)
+				backup.ExtendAt(position, state.Candidates{Certificates: backup.CertifyBlock()}, nil)
+				signer := f.attachGroup(t, backup.Block.Header.Proposer)
+				f.requestSegment(signer, position, 100)
+				time.Sleep(99 * time.Millisecond)
+				if test.isFinalized {
+					f.finalizeHead()
+				}
+				expectedTransferCount := 0
+				if test.isTransferLate {
+					f.submitTransfers(t, 2)
+					expectedTransferCount = 1
+				}
+				expectCount(t, "responses within wait_ms", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
+				time.Sleep(time.Millisecond)
+				responses := expectCount(t, "responses after wait_ms", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), test.expectedCount)
+				if test.expectedCount == 1 {
+					block := expectCount(t, "proposals", responses[0].Proposals, 1)[0].Manifest.Block
+					expectCount(t, "transfers", block.Body.Results, expectedTransferCount)
+					return
+				}
+				time.Sleep(400 * time.Millisecond)
+				responses = expectCount(t, "responses after timeout_ms", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
+				expectCount(t, "proposals", responses[0].Proposals, 0)
+			})
+		})
+	}
+}
+
 func TestLaggingNodeFinalizesEachSegmentAtItsImport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 100)
