@@ -5,7 +5,10 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // The garbage collector gets a soft memory limit: a small heap collects rarely, and a backlog or a
@@ -21,6 +24,9 @@ const (
 	quietSlotTransfers       = 4096
 	headroomBytesPerTransfer = 3 << 10
 	maxLoadHeadroomBytes     = 128 << 20
+	// A drain gets no such headroom. It ends after drainGraceSlots without a stall or a bulk segment, since forwarding
+	// needs some slots to reach the block limit, and proposers may be absent.
+	drainGraceSlots = 4
 	// startHeadroomPercent applies until the first import. A heap that grows with 10% marks its final size eleven times.
 	startHeadroomPercent = 30
 	// The live heap above largeHeapBytes is a large state, and gets largeHeadroomPercent more. Marking it takes
@@ -30,9 +36,10 @@ const (
 )
 
 // chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
-func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes, headroomPercent uint64) uint64 {
+// loadTransferCount is blockTransferCount without the slots of a stall and its drain.
+func chooseMemoryLimit(blockTransferCount, loadTransferCount, liveBytes, overheadBytes, headroomPercent uint64) uint64 {
 	headroomBytes := (liveBytes*headroomPercent + (max(liveBytes, largeHeapBytes)-largeHeapBytes)*largeHeadroomPercent) / 100
-	loadHeadroomBytes := min(headroomBytesPerTransfer*(max(blockTransferCount, quietSlotTransfers)-quietSlotTransfers), maxLoadHeadroomBytes)
+	loadHeadroomBytes := min(headroomBytesPerTransfer*(max(loadTransferCount, quietSlotTransfers)-quietSlotTransfers), maxLoadHeadroomBytes)
 	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes+max(headroomBytes, loadHeadroomBytes))
 }
 
@@ -45,27 +52,55 @@ func runAfterEachCollection(step func() bool) {
 
 // collectorTuner makes the memory limit follow the live heap and the size of recent blocks.
 type collectorTuner struct {
-	blockTransferCount atomic.Uint64
-	headroomPercent    atomic.Uint64
+	mutex                                 sync.Mutex
+	blockTransferCount, loadTransferCount uint64
+	headroomPercent                       uint64
 	// slot is that of the latest import.
 	slot uint64
+	// drainEndSlot is the first slot after the latest stall and its drain.
+	drainEndSlot uint64
 }
 
-// recordBlock takes the transfers of a slot's segments so far. The remembered count falls by a quarter with each
-// smaller slot. Calls must not overlap.
-func (t *collectorTuner) recordBlock(slot, transferCount uint64) {
-	t.headroomPercent.Store(minHeadroomPercent)
-	remembered := t.blockTransferCount.Load()
+// recordBlock takes the transfers of a slot's segments so far, and whether the head is bulk (SEGMENT-BULK-1).
+// The remembered counts fall by a quarter with each smaller slot.
+func (t *collectorTuner) recordBlock(slot, transferCount uint64, isBulk bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.headroomPercent = minHeadroomPercent
 	if slot != t.slot {
-		t.slot, remembered = slot, remembered*3/4
+		t.slot, t.blockTransferCount, t.loadTransferCount = slot, t.blockTransferCount*3/4, t.loadTransferCount*3/4
 	}
-	t.blockTransferCount.Store(max(transferCount, remembered))
+	t.blockTransferCount = max(t.blockTransferCount, transferCount)
+	if slot >= t.drainEndSlot {
+		t.loadTransferCount = max(t.loadTransferCount, transferCount)
+	} else if isBulk {
+		t.extendDrain(slot)
+	}
+}
+
+// recordClockSlot withholds the load's headroom if the head's justifiedSlot shows a stall (NET-PEERS-4).
+func (t *collectorTuner) recordClockSlot(clockSlot int64, justifiedSlot uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if types.IsOlder(justifiedSlot, clockSlot, readiness.StallSlots) {
+		t.extendDrain(uint64(clockSlot))
+	}
+}
+
+// extendDrain requires t.mutex.
+func (t *collectorTuner) extendDrain(slot uint64) {
+	t.loadTransferCount, t.drainEndSlot = 0, max(t.drainEndSlot, slot+1+drainGraceSlots)
+}
+
+func (t *collectorTuner) computeLimit(liveBytes, overheadBytes uint64) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return chooseMemoryLimit(t.blockTransferCount, t.loadTransferCount, liveBytes, overheadBytes, t.headroomPercent)
 }
 
 // startCollectorTuner leaves the collector alone if GOGC or GOMEMLIMIT is set.
 func startCollectorTuner() *collectorTuner {
-	tuner := new(collectorTuner)
-	tuner.headroomPercent.Store(startHeadroomPercent)
+	tuner := &collectorTuner{headroomPercent: startHeadroomPercent}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return tuner
 	}
@@ -79,7 +114,7 @@ func startCollectorTuner() *collectorTuner {
 		for _, sample := range samples[2:] {
 			overheadBytes -= sample.Value.Uint64()
 		}
-		debug.SetMemoryLimit(int64(chooseMemoryLimit(tuner.blockTransferCount.Load(), samples[0].Value.Uint64(), overheadBytes, tuner.headroomPercent.Load())))
+		debug.SetMemoryLimit(int64(tuner.computeLimit(samples[0].Value.Uint64(), overheadBytes)))
 		return true
 	})
 	return tuner

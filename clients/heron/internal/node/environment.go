@@ -42,7 +42,8 @@ func (n *node) OnVoteActions(actions *grid.Actions) { n.metrics.CountVoteActions
 func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
 		block := imported.Block
-		n.collector.recordBlock(block.Header.GetSlot(), max(uint64(len(block.Body.Transfers)), imported.PostState.Core.SlotTransferCount))
+		transferCount := max(uint64(len(block.Body.Transfers)), imported.PostState.Core.SlotTransferCount)
+		n.collector.recordBlock(block.Header.GetSlot(), transferCount, current.IsHeadBulk(n.core.Config))
 		n.metrics.ImportedBlocks.Inc()
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
 		n.metrics.ImportedBlockBytes.Add(float64(ssz.GetSize(&block.SignedBlock)))

@@ -42,6 +42,7 @@ func (n *node) newMaintenance() func() time.Duration {
 			c.Chain.Archive.MaintainStorage()
 		}
 		if isDue {
+			n.collector.recordClockSlot(c.Chain.GetClockSlot(), c.Chain.GetView().Head.Header.JustifiedPosition.GetSlot())
 			c.Pool.ReleaseFinalized()
 			c.RunSlotDuties()
 		}
