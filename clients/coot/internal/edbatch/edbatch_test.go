@@ -125,7 +125,7 @@ func TestMixedOrderPointsAreAccepted(t *testing.T) {
 		point := curve.NewEdwardsPoint().Mul(curve.ED25519_BASEPOINT_POINT, secret)
 		return secret, curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Add(point, torsion))[:]
 	}
-	items := make([]Item, 128)
+	items := make([]Item, minVectorLength)
 	for index := range items {
 		secret, publicKey := generatePoint(curve.EIGHT_TORSION[index%8])
 		nonce, commitment := generatePoint(curve.EIGHT_TORSION[index/8%8])
@@ -139,7 +139,7 @@ func TestMixedOrderPointsAreAccepted(t *testing.T) {
 	}
 	expectInvalid := func(expected []int) {
 		t.Helper()
-		for _, itemCount := range []int{edvector.GetMinBatchLength() - 1, edvector.GetMinBatchLength(), len(items)} {
+		for _, itemCount := range []int{minVectorLength - 1, minVectorLength} {
 			if invalid := NewVerifier().FindInvalid(items[:itemCount]); !slices.Equal(invalid, expected) {
 				t.Fatalf("invalid=%v of item_count=%d, expected %v", invalid, itemCount, expected)
 			}
@@ -148,12 +148,12 @@ func TestMixedOrderPointsAreAccepted(t *testing.T) {
 	}
 	expectInvalid(nil)
 	groupOrder, _ := scalar.BASEPOINT_ORDER.MarshalBinary()
-	response, carry := items[8].Signature[32:], 0
+	response, carry := items[9].Signature[32:], 0
 	for index := range response {
 		carry = carry>>8 + int(response[index]) + int(groupOrder[index])
 		response[index] = byte(carry)
 	}
-	expectInvalid([]int{8})
+	expectInvalid([]int{9})
 }
 
 func FuzzBatchAgreesWithSingle(f *testing.F) {

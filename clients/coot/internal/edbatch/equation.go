@@ -45,7 +45,7 @@ func newEquation() *equation {
 
 // findInvalid verifies items[i] for each i in order. Adjacent items with one public key share its term.
 func (s *equation) findInvalid(cache *keyCache, items []Item, order []int32) (invalid []int) {
-	if edvector.IsSupported() && len(order) >= edvector.GetMinBatchLength() && s.verifyVectorized(items, order) {
+	if len(order) >= minVectorLength && edvector.IsSupported() && s.verifyVectorized(items, order) {
 		return nil
 	}
 	s.terms, s.keys = slices.Grow(s.terms[:0], len(order)), s.keys[:0]

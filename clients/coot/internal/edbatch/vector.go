@@ -12,6 +12,9 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 )
 
+// minVectorLength is the equation length from which edvector, with its fixed cost of about 0.2 ms, is faster than the library.
+const minVectorLength = 16
+
 // weightBias is the difference between a weight's biased digits, read as an integer, and the weight.
 var weightBias = new(big.Int).SetBytes(bytes.Repeat([]byte{edvector.DigitBias}, weightBytes))
 

@@ -15,18 +15,7 @@ var modulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(
 
 func skipIfUnsupported(t testing.TB) {
 	if !IsSupported() {
-		t.Skip("edvector needs GOEXPERIMENT=simd and AVX2")
-	}
-}
-
-// runWithEachKernel calls test with the default kernels, and then with those for AVX2 if they differ.
-func runWithEachKernel(test func()) {
-	test()
-	defer func(wasUsed bool) { usesAVX512 = wasUsed }(usesAVX512)
-	if usesAVX512 {
-		if usesAVX512 = false; IsSupported() {
-			test()
-		}
+		t.Skip("edvector needs GOEXPERIMENT=simd and AVX-512")
 	}
 }
 
@@ -53,18 +42,6 @@ func TestRemaindersFit64Bits(t *testing.T) {
 			t.Errorf("column=%d bound=%g max_limb=%d, expected below 2^63 and a reduced limb", column, bound, maxLimb)
 		}
 		incoming = getColumnBound(column)
-	}
-}
-
-func TestDigitColumnsFit63Bits(t *testing.T) {
-	const lowDigit, lowBias, highBias = 0x1p26, 0x1p62, 0x1p61
-	highDigit := float64(getMaxLimb(3))/lowDigit + 1
-	// Only a product with a high digit can be negative.
-	evenBound, oddBound := limbCount*wrapFactor*2*highDigit*highDigit, 2*limbCount*wrapFactor*lowDigit*highDigit
-	limbBound := lowBias + evenBound + limbCount*wrapFactor*lowDigit*lowDigit + 1<<limbBits + wrapFactor*(highBias+oddBound)/0x1p25
-	if wrapFactor*max(lowDigit, highDigit) >= 0x1p31 || evenBound > 0.99*lowBias || oddBound > 0.99*highBias || limbBound >= 0x1p63 {
-		t.Errorf("high_digit=%g even_bound=%g odd_bound=%g limb_bound=%g, expected 32-bit factors and positive columns below 2^63",
-			highDigit, evenBound, oddBound, limbBound)
 	}
 }
 
@@ -98,10 +75,6 @@ func generateVector(random *rand.Rand, magnitude int64) (vector elementVector) {
 
 func TestFieldOperationsAgreeWithBigIntegers(t *testing.T) {
 	skipIfUnsupported(t)
-	runWithEachKernel(func() { checkFieldOperations(t) })
-}
-
-func checkFieldOperations(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	expectResult := func(name string, magnitude int64, actual, left, right *elementVector, operation func(result, left, right *big.Int) *big.Int) {
 		for lane := range laneCount {
@@ -123,9 +96,6 @@ func checkFieldOperations(t *testing.T) {
 		var product, sum, difference elementVector
 		for _, magnitude := range []int64{1, 3, 9} {
 			left, right := generate(random, magnitude), generate(random, 9/magnitude)
-			if !usesAVX512 { // Only the floating-point kernels have a margin beyond magnitude 3.
-				left, right = generate(random, min(magnitude, 3)), generate(random, min(9/magnitude, 3))
-			}
 			multiplyElements(&product, &left, &right)
 			expectResult("product", 1, &product, &left, &right, (*big.Int).Mul)
 		}
@@ -157,7 +127,7 @@ func FuzzSumAgreesWithLibrary(f *testing.F) {
 		f.Add(append(append([]byte{0xff - index/2}, bytes.Repeat([]byte{0xff}, 30)...), 0x7f|index<<7), input[32:], index)
 	}
 	var sum Sum
-	checkSum := func(t *testing.T, pointInput, scalarInput []byte, position uint8) {
+	f.Fuzz(func(t *testing.T, pointInput, scalarInput []byte, position uint8) {
 		var encodedPoint, encodedScalar [32]byte
 		copy(encodedPoint[:], pointInput)
 		copy(encodedScalar[:], scalarInput)
@@ -186,8 +156,5 @@ func FuzzSumAgreesWithLibrary(f *testing.F) {
 		if !sum.IsSmallOrder() {
 			t.Fatalf("point=%x scalar=%x: the product differs from the expected %x", encodedPoint, encodedScalar, compressPoint(product))
 		}
-	}
-	f.Fuzz(func(t *testing.T, pointInput, scalarInput []byte, position uint8) {
-		runWithEachKernel(func() { checkSum(t, pointInput, scalarInput, position) })
 	})
 }

@@ -3,7 +3,6 @@ package edvector
 import "encoding/binary"
 
 //go:generate go run generate.go
-//go:generate go run generate_avx2.go
 
 const (
 	laneCount = 8
@@ -20,7 +19,7 @@ const (
 type (
 	// element is an integer modulo p = 2^255 - 19: the sum of limb i times 2^(51 i).
 	// It has the magnitude m if each |limb| <= 1.01 * m * 2^51, and is reduced if m = 1.
-	// A multiplication is exact if the magnitude of each input is at most 3.
+	// A multiplication is exact if the product of its inputs' magnitudes is at most 9.
 	element [limbCount]int64
 	// elementVector has one element in each lane.
 	elementVector [limbCount][laneCount]int64

@@ -99,9 +99,9 @@ func (g *generator) writeFunctions(name, estimateName, inputs string) {
 
 func main() {
 	g := generator{source: []byte(header)}
-	g.writeFunctions("multiplyAVX512", "estimateProduct", "left, right")
+	g.writeFunctions("multiplyElements", "estimateProduct", "left, right")
 	g.isSquare = true
-	g.writeFunctions("squareAVX512", "estimateSquare", "right")
+	g.writeFunctions("squareElements", "estimateSquare", "right")
 	if err := os.WriteFile("multiply_amd64.go", g.source, 0o644); err != nil {
 		log.Fatal(err)
 	}

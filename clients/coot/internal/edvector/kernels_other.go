@@ -4,8 +4,6 @@ package edvector
 
 import "errors"
 
-var usesAVX512 bool
-
 // IsSupported reports whether this build can evaluate a Sum on this processor.
 func IsSupported() bool { return false }
 

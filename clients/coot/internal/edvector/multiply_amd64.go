@@ -64,8 +64,8 @@ func estimateProduct(left, right *elementVector) (low0, low1, low2, low3, low4 a
 	return low0, low1, low2, low3, low4
 }
 
-// multiplyAVX512 sets product, which may alias an input, to a reduced element.
-func multiplyAVX512(product, left, right *elementVector) {
+// multiplyElements sets product, which may alias an input, to a reduced element.
+func multiplyElements(product, left, right *elementVector) {
 	low0, low1, low2, low3, low4 := estimateProduct(left, right)
 	output := product.viewLimbs()
 	leftLimbs := left.viewLimbs()
@@ -161,8 +161,8 @@ func estimateSquare(right *elementVector) (low0, low1, low2, low3, low4 archsimd
 	return low0, low1, low2, low3, low4
 }
 
-// squareAVX512 sets product, which may alias an input, to a reduced element.
-func squareAVX512(product, right *elementVector) {
+// squareElements sets product, which may alias an input, to a reduced element.
+func squareElements(product, right *elementVector) {
 	low0, low1, low2, low3, low4 := estimateSquare(right)
 	output := product.viewLimbs()
 	rightLimbs, constant := right.viewLimbs(), constants

@@ -59,21 +59,9 @@ func (w *adder) finishAddition(sum *pointVector) {
 	multiplyElements(&sum.t, &w.e, &w.h)
 }
 
-// doublePoint multiplies point by 2^doublingCount, which must be above 1. It follows section 3.3 of that paper, with e, f, g and h negated.
+// doublePoint multiplies point by 2^doublingCount.
 func (w *adder) doublePoint(point *pointVector, doublingCount int) {
 	for range doublingCount {
-		addAndSubtractElements(&w.d, &w.f, &point.x, &point.y)
-		addAndSubtractElements(&w.c, &w.f, &point.z, &point.z)
-		squareElements(&w.a, &point.x)
-		squareElements(&w.b, &point.y)
-		multiplyElements(&w.c, &w.c, &point.z)
-		squareElements(&w.d, &w.d)
-		addAndSubtractElements(&w.h, &w.g, &w.a, &w.b)
-		addAndSubtractElements(&w.a, &w.e, &w.h, &w.d)
-		addAndSubtractElements(&w.f, &w.a, &w.c, &w.g)
-		multiplyElements(&point.x, &w.e, &w.f)
-		multiplyElements(&point.y, &w.g, &w.h)
-		multiplyElements(&point.z, &w.f, &w.g)
+		w.addPoint(point, point)
 	}
-	multiplyElements(&point.t, &w.e, &w.h)
 }

@@ -1,5 +1,5 @@
-// Package edvector evaluates a multi-scalar multiplication on edwards25519 with AVX-512 or AVX2, in variable time.
-// It decompresses eight points at a time, and runs Pippenger's bucket method with one 8-bit window in each lane.
+// Package edvector evaluates a multi-scalar multiplication on edwards25519 with AVX-512, in variable time.
+// It decompresses eight points in each instruction, and runs Pippenger's bucket method with one 8-bit window in each lane.
 package edvector
 
 import (
@@ -61,14 +61,6 @@ type workspace struct {
 type Sum struct {
 	short, full termList
 	work        *workspace
-}
-
-// GetMinBatchLength returns the number of signatures from which a Sum, with its fixed cost, is faster than curve25519-voi.
-func GetMinBatchLength() int {
-	if usesAVX512 {
-		return 16
-	}
-	return 100
 }
 
 // Reset empties the sum and makes room for shortTermCount short terms.

@@ -10,7 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// simdBackend is the backend for AVX-512 and AVX2. codec and multiplier are separate pointer-free allocations,
+// simdBackend is the AVX-512 backend. codec and multiplier are separate pointer-free allocations,
 // which the allocator aligns to cache lines.
 type simdBackend struct {
 	codec      *pointCodec
@@ -22,18 +22,10 @@ type simdBackend struct {
 
 // newFastestBackend returns the backend for large batches on this processor.
 func newFastestBackend() backend {
-	if !archsimd.X86.AVX2() {
+	if !archsimd.X86.AVX512() {
 		return new(libraryBackend)
 	}
 	return &simdBackend{codec: new(pointCodec), multiplier: new(multiplier)}
-}
-
-// getMinLargeBatchSize returns the number of entries that amortizes the fixed cost of that backend.
-func getMinLargeBatchSize() int {
-	if hasAVX512 {
-		return 8
-	}
-	return 64
 }
 
 func (s *simdBackend) loadPoints(encodings [][32]byte, keyCount int, isValid []bool) {

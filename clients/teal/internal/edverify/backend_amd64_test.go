@@ -37,7 +37,7 @@ func compareBackends(t *testing.T, tested backend, encodings, scalars [][32]byte
 func repeatByte(value byte) [32]byte { return [32]byte(bytes.Repeat([]byte{value}, 32)) }
 
 func TestBackendsAgreeOnBoundaryEncodings(t *testing.T) {
-	requireAVX2(t)
+	requireAVX512(t)
 	var encodings [][32]byte
 	for _, point := range curve.EIGHT_TORSION {
 		encodings = append(encodings, *curve.NewCompressedEdwardsY().SetEdwardsPoint(point))
@@ -59,7 +59,7 @@ func TestBackendsAgreeOnBoundaryEncodings(t *testing.T) {
 }
 
 func TestBackendsAgreeAtEveryWindowWidth(t *testing.T) {
-	requireAVX2(t)
+	requireAVX512(t)
 	random, tested := rand.NewChaCha8([32]byte{}), newFastestBackend()
 	for _, count := range []int{1200, 1, 15, 16, 17, 100, 600} { // Half of all encodings are valid.
 		encodings, scalars, patterns := make([][32]byte, count), make([][32]byte, count), make([][32]byte, count)
@@ -78,7 +78,7 @@ func TestBackendsAgreeAtEveryWindowWidth(t *testing.T) {
 }
 
 func FuzzBackends(f *testing.F) {
-	requireAVX2(f)
+	requireAVX512(f)
 	for _, value := range []byte{0, 0x7f, 0x80, 0x88, 0xff} {
 		f.Add(slices.Concat(curve.ED25519_BASEPOINT_COMPRESSED[:], bytes.Repeat([]byte{value}, 32+64*17)))
 	}

@@ -11,6 +11,8 @@ import (
 
 const (
 	coefficientSize = 16
+	// minLargeBatchSize is the number of entries that amortizes the fixed cost of the SIMD backend.
+	minLargeBatchSize = 8
 	// maxUnsplitSize is the number of entries at which single verification replaces bisection.
 	maxUnsplitSize = 8
 )
@@ -61,7 +63,7 @@ type batch struct {
 func (b *batch) loadEntries(source Source, start, end int) {
 	count := end - start
 	b.backend = &b.smallBackend
-	if count >= getMinLargeBatchSize() {
+	if count >= minLargeBatchSize {
 		if b.largeBackend == nil {
 			b.largeBackend = newFastestBackend()
 		}

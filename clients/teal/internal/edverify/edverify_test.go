@@ -110,7 +110,7 @@ func TestSmallOrderAndNonCanonicalPointsAreAccepted(t *testing.T) {
 }
 
 func TestEveryBatchSizeNearTheThresholds(t *testing.T) {
-	entries := generateEntries(2 * getMinLargeBatchSize())
+	entries := generateEntries(2 * minLargeBatchSize)
 	for count := 1; count <= len(entries); count++ {
 		checkAgainstOracle(t, entries[:count])
 		entries[count/3].message[0] ^= 1
@@ -120,7 +120,7 @@ func TestEveryBatchSizeNearTheThresholds(t *testing.T) {
 }
 
 func TestErrorsThatCancelWithoutCoefficientsAreRejected(t *testing.T) {
-	entries := generateEntries(2 * getMinLargeBatchSize())
+	entries := generateEntries(2 * minLargeBatchSize)
 	entries[1] = entries[0]
 	entries[0].signature[32]++
 	entries[1].signature[32]--
@@ -130,7 +130,7 @@ func TestErrorsThatCancelWithoutCoefficientsAreRejected(t *testing.T) {
 }
 
 func FuzzVerifyEach(f *testing.F) {
-	original := generateEntries(getMinLargeBatchSize())
+	original := generateEntries(minLargeBatchSize)
 	f.Add(uint8(0), original[0].key[:], original[0].signature[:])
 	f.Add(uint8(7), make([]byte, 32), make([]byte, 64))
 	f.Add(uint8(9), make([]byte, 32), bytes.Repeat([]byte{0xff}, 64))

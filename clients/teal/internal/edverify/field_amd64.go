@@ -34,11 +34,10 @@ func loadIndices(source *[laneCount]uint64) archsimd.Uint64x8 {
 	return *(*archsimd.Uint64x8)(unsafe.Pointer(source))
 }
 
-// element holds one integer modulo p = 2^255-19 in each of eight lanes, as signed limbs of radix 2^51.
+// element holds one integer modulo p = 2^255-19 in each AVX-512 lane, as signed limbs of radix 2^51.
 //
 // An element has magnitude m if |limb| <= 1.01 * m * 2^51 for every limb. Magnitudes add under addition
-// and subtraction. A product is exact if the magnitudes of its factors multiply to at most 16. With AVX2
-// they must multiply to at most 9, and that of the right factor must be at most 3.
+// and subtraction. A product is exact if the magnitudes of its factors multiply to at most 16.
 type element [limbCount][laneCount]int64
 
 // newConstant returns an element of magnitude 1 with a decimal number below 2^255 in every lane.
@@ -87,10 +86,6 @@ func (e *element) getParity(lane int) byte { return byte(e[0][lane] & 1) }
 
 // canonicalizeDigits reduces an element of magnitude at most 16 to the digits of an integer in [0, p).
 func (e *element) canonicalizeDigits() {
-	if !hasAVX512 {
-		e.canonicalizeEachLane()
-		return
-	}
 	limbs, wrap := e.getLimbs(), archsimd.BroadcastInt64x8(wrapFactor)
 	// The first wrap leaves an integer within 19 * 17 of [0, 2^255), and the second one inside it.
 	for range 2 {
@@ -117,10 +112,6 @@ func (e *element) propagateCarries() (carry vector) {
 func (e *element) getLimbs() *[limbCount]vector { return (*[limbCount]vector)(unsafe.Pointer(e)) }
 
 func (e *element) setSum(left, right *element) {
-	if !hasAVX512 {
-		e.setSumAVX2(left, right)
-		return
-	}
 	a, b, c := left.getLimbs(), right.getLimbs(), e.getLimbs()
 	for index := range c {
 		c[index] = a[index].Add(b[index])
@@ -128,10 +119,6 @@ func (e *element) setSum(left, right *element) {
 }
 
 func (e *element) setDifference(left, right *element) {
-	if !hasAVX512 {
-		e.setDifferenceAVX2(left, right)
-		return
-	}
 	a, b, c := left.getLimbs(), right.getLimbs(), e.getLimbs()
 	for index := range c {
 		c[index] = a[index].Sub(b[index])
@@ -139,10 +126,6 @@ func (e *element) setDifference(left, right *element) {
 }
 
 func setSumAndDifference(sum, difference, a, b *element) {
-	if !hasAVX512 {
-		setSumAndDifferenceAVX2(sum, difference, a, b)
-		return
-	}
 	for index := range a {
 		left, right := loadVector(&a[index]), loadVector(&b[index])
 		storeVector(&sum[index], left.Add(right))
@@ -152,10 +135,6 @@ func setSumAndDifference(sum, difference, a, b *element) {
 
 // copyLanes copies the lanes of source whose bit is set in laneMask.
 func (e *element) copyLanes(source *element, laneMask uint8) {
-	if !hasAVX512 {
-		e.copyEachLane(source, laneMask)
-		return
-	}
 	mask := archsimd.Mask64x8FromBits(laneMask)
 	for index := range e {
 		storeVector(&e[index], loadVector(&source[index]).Merge(loadVector(&e[index]), mask))
@@ -164,10 +143,6 @@ func (e *element) copyLanes(source *element, laneMask uint8) {
 
 // broadcastLane sets every lane to one lane of source.
 func (e *element) broadcastLane(source *element, lane int) {
-	if !hasAVX512 {
-		e.setEachLane(source, lane)
-		return
-	}
 	for index := range e {
 		storeVector(&e[index], archsimd.BroadcastInt64x8(source[index][lane]))
 	}
@@ -176,12 +151,8 @@ func (e *element) broadcastLane(source *element, lane int) {
 // laneMatrix has in row j the factors of source lane j for each target lane.
 type laneMatrix [4][laneCount]int64
 
-// combineLanes sets each of the first four lanes to a linear combination of those of source. The others are undefined.
+// combineLanes sets each lane to a linear combination of the first four lanes of source.
 func (e *element) combineLanes(source *element, matrix *laneMatrix) {
-	if !hasAVX512 {
-		e.combineEachLane(source, matrix)
-		return
-	}
 	for index := range e {
 		var sum vector
 		for lane := range matrix {

@@ -3,30 +3,17 @@
 package edverify
 
 import (
-	"flag"
 	"math/big"
 	"math/rand/v2"
-	"os"
 	"simd/archsimd"
 	"slices"
 	"testing"
 )
 
-// TestMain repeats all tests with AVX2 on a processor that has AVX-512.
-func TestMain(m *testing.M) {
-	status := m.Run()
-	isMeasuring := flag.Lookup("test.fuzz").Value.String() != "" || flag.Lookup("test.bench").Value.String() != ""
-	if status == 0 && hasAVX512 && !isMeasuring {
-		hasAVX512 = false
-		status = m.Run()
-	}
-	os.Exit(status)
-}
-
-func requireAVX2(t testing.TB) {
+func requireAVX512(t testing.TB) {
 	t.Helper()
-	if !archsimd.X86.AVX2() {
-		t.Skip("the processor does not support AVX2")
+	if !archsimd.X86.AVX512() {
+		t.Skip("the processor does not support AVX-512")
 	}
 }
 
@@ -74,7 +61,7 @@ func checkCanonicalForm(t *testing.T, source *element) {
 }
 
 func TestCanonicalFormNearEveryMultipleOfTheFieldOrder(t *testing.T) {
-	requireAVX2(t)
+	requireAVX512(t)
 	for multiple := int64(-16); multiple <= 16; multiple++ {
 		for offset := int64(-400); offset < 400; offset += laneCount {
 			var source element
@@ -104,28 +91,19 @@ func checkProduct(t *testing.T, product, left, right *element) {
 	checkCanonicalForm(t, left)
 }
 
-// checkProductAndSquare omits the operations whose magnitudes exceed the limits of the selected instructions.
-func checkProductAndSquare(t *testing.T, left, right *element, leftMagnitude, rightMagnitude int) {
-	t.Helper()
-	isAllowed := func(a, b int) bool { return hasAVX512 && a*b <= 16 || a*b <= 9 && b <= 3 }
-	var product element
-	if isAllowed(leftMagnitude, rightMagnitude) {
-		product.setProduct(left, right)
-		checkProduct(t, &product, left, right)
-	}
-	if isAllowed(leftMagnitude, leftMagnitude) {
-		product.setSquare(left)
-		checkProduct(t, &product, left, left)
-	}
-}
-
 func TestProductsAreExactAtTheLimbBounds(t *testing.T) {
-	requireAVX2(t)
+	requireAVX512(t)
 	random := rand.New(rand.NewPCG(5, 6))
-	for _, magnitudes := range [][2]int{{1, 1}, {3, 3}, {4, 2}, {9, 1}, {1, 3}, {1, 16}, {2, 8}, {4, 4}, {8, 2}, {16, 1}} {
+	var product element
+	for _, magnitudes := range [][2]int{{1, 1}, {3, 3}, {1, 16}, {2, 8}, {4, 4}, {8, 2}, {16, 1}} {
 		for range 200 {
 			left, right := generateExtremeElement(random, magnitudes[0]), generateExtremeElement(random, magnitudes[1])
-			checkProductAndSquare(t, left, right, magnitudes[0], magnitudes[1])
+			product.setProduct(left, right)
+			checkProduct(t, &product, left, right)
+			if magnitudes[0] <= 4 {
+				product.setSquare(left)
+				checkProduct(t, &product, left, left)
+			}
 		}
 	}
 }
@@ -144,17 +122,22 @@ func generateMixedElement(random *rand.Rand, magnitude int) *element {
 }
 
 func FuzzProducts(f *testing.F) {
-	requireAVX2(f)
+	requireAVX512(f)
 	for seed := range uint64(64) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
+		var product element
 		for _, generate := range []func(*rand.Rand, int) *element{generateMixedElement, generateExtremeElement} {
 			for magnitude := 1; magnitude <= 16; magnitude++ {
 				left, right := generate(random, magnitude), generate(random, 16/magnitude)
-				checkProductAndSquare(t, left, right, magnitude, 16/magnitude)
-				checkProductAndSquare(t, left, generate(random, max(1, min(3, 9/magnitude))), magnitude, max(1, min(3, 9/magnitude)))
+				product.setProduct(left, right)
+				checkProduct(t, &product, left, right)
+				if magnitude <= 4 {
+					product.setSquare(left)
+					checkProduct(t, &product, left, left)
+				}
 			}
 		}
 	})

@@ -42,10 +42,6 @@ var (
 // the last 32 rotates each element's 6-bit index left by one bit, so three identical shuffles exchange
 // the 3 bits of the vector index with the 3 bits of the lane index.
 func (p *affinePoint) gatherLanes(points []packedPoint, references *[laneCount]pointReference) {
-	if !hasAVX512 {
-		p.gatherEachLane(points, references)
-		return
-	}
 	var negationMask uint8
 	for lane, reference := range references {
 		negationMask |= uint8(reference%2) << lane

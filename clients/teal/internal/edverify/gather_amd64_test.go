@@ -5,7 +5,7 @@ package edverify
 import "testing"
 
 func TestGatherLanesPermutesAndNegatesPackedLanes(t *testing.T) {
-	requireAVX2(t)
+	requireAVX512(t)
 	references := [laneCount]pointReference{14, 0, 3, 5, 12, 9, 6, 11}
 	var source, actual, expected affinePoint
 	for index := range limbCount {

@@ -79,9 +79,9 @@ var (
 	// These map (X, Y, Z, T) to the factors of (X^2, Y^2, Z^2, XY).
 	squaringLeft  = laneMatrix{{1, 0, 0, 1}, {0, 1, 0, 0}, {0, 0, 1, 0}}
 	squaringRight = laneMatrix{{1, 0, 0, 0}, {0, 1, 0, 1}, {0, 0, 1, 0}}
-	// These map (X^2, Y^2, Z^2, XY) to (F, G, F, E) and (E, H, G, H). F has magnitude 4, so it is a left factor.
-	doublingLeft  = laneMatrix{{1, 1, 1, 0}, {-1, -1, -1, 0}, {2, 0, 2, 0}, {0, 0, 0, -2}}
-	doublingRight = laneMatrix{{0, 1, 1, 1}, {0, 1, -1, 1}, {0, 0, 0, 0}, {-2, 0, 0, 0}}
+	// These map (X^2, Y^2, Z^2, XY) to (E, G, F, E) and (F, H, G, H).
+	doublingLeft  = laneMatrix{{0, 1, 1, 0}, {0, -1, -1, 0}, {0, 0, 2, 0}, {-2, 0, 0, -2}}
+	doublingRight = laneMatrix{{1, 1, 1, 1}, {-1, 1, -1, 1}, {2, 0, 0, 0}}
 )
 
 // doubleRepeatedly multiplies target, which must have the same point in every lane, by 2^count.

@@ -15,10 +15,6 @@ import "simd/archsimd"
 
 // setProduct sets e to left*right with magnitude 1. e must not alias a factor.
 func (e *element) setProduct(left, right *element) {
-	if !hasAVX512 {
-		multiplyAVX2(e, left, right)
-		return
-	}
 	a, b, c := left.getLimbs(), right.getLimbs(), e.getLimbs()
 	floatWrap, scale := archsimd.BroadcastFloat64x8(wrapFactor), archsimd.BroadcastFloat64x8(1.0/(1<<limbBits))
 	x0, x1, x2, x3, x4 := a[0].ConvertToFloat64(), a[1].ConvertToFloat64(), a[2].ConvertToFloat64(), a[3].ConvertToFloat64(), a[4].ConvertToFloat64()
@@ -51,10 +47,6 @@ func (e *element) setProduct(left, right *element) {
 
 // setSquare sets e to base^2 with magnitude 1. e must not alias base.
 func (e *element) setSquare(base *element) {
-	if !hasAVX512 {
-		squareAVX2(e, base)
-		return
-	}
 	a, c := base.getLimbs(), e.getLimbs()
 	floatWrap, scale := archsimd.BroadcastFloat64x8(wrapFactor), archsimd.BroadcastFloat64x8(1.0/(1<<limbBits))
 	x0, x1, x2, x3, x4 := a[0].ConvertToFloat64(), a[1].ConvertToFloat64(), a[2].ConvertToFloat64(), a[3].ConvertToFloat64(), a[4].ConvertToFloat64()

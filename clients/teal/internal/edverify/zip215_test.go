@@ -32,7 +32,7 @@ func TestMixedOrderPointsAreAcceptedAtEveryBatchSize(t *testing.T) {
 			entries = append(entries, signedMessage{key: key, signature: [64]byte(slices.Concat(commitment[:], encoding))})
 		}
 	}
-	for _, batchSize := range []int{2, getMinLargeBatchSize() - 1, getMinLargeBatchSize(), len(entries)} {
+	for _, batchSize := range []int{2, minLargeBatchSize - 1, minLargeBatchSize, len(entries)} {
 		for batch := range slices.Chunk(slices.Clone(entries), batchSize) {
 			validCount := checkAgainstOracle(t, batch)
 			batch[0].message = []byte{1}
@@ -55,7 +55,7 @@ func TestResponseMustBeBelowTheGroupOrder(t *testing.T) {
 			reduced, _ := scalar.NewFromBytesModOrder(encoding)
 			commitment := curve.NewCompressedEdwardsY().SetEdwardsPoint(curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, reduced))
 			entries := signedMessages{{key: [32]byte{1}, signature: [64]byte(slices.Concat(commitment[:], encoding))}}
-			for _, batchSize := range []int{1, getMinLargeBatchSize() - 1, 3 * getMinLargeBatchSize()} {
+			for _, batchSize := range []int{1, minLargeBatchSize - 1, 3 * minLargeBatchSize} {
 				isValid := checkAgainstOracle(t, slices.Repeat(entries, batchSize)) == batchSize
 				if expected := response.Cmp(groupOrder) < 0; isValid != expected {
 					t.Errorf("s=%x, batchSize=%d: isValid=%t, expected %t", response, batchSize, isValid, expected)
