@@ -30,6 +30,7 @@ func (c *ChainService) publishSnapshot() *Snapshot {
 	}
 	if old != nil {
 		snapshot.updateRemovalTimes(old)
+		snapshot.drainEndSlot = old.estimateDrainEndSlot(clockSlot)
 	}
 	n.snapshot.Store(snapshot)
 	if !isSamePeriod && snapshot.State == syncer.StateSyncing {

@@ -114,8 +114,9 @@ func (m *Metrics) CountGossip(topic, result string, size int) {
 // MeasureWorkingSet returns the sizes of the head's state and of an average recent block. isHealthy is false in a stall
 // and its drain.
 func (n *Node) MeasureWorkingSet() (stateBytes, blockBytes int, isHealthy bool) {
-	snapshot := n.snapshot.Load()
-	return snapshot.StateBytes, int(n.Metrics.recentBlockBytes.Load()), !snapshot.HasStallBacklog
+	snapshot, clockSlot := n.snapshot.Load(), n.GetClockSlot()
+	isHealthy = !snapshot.HasStallBacklog && clockSlot >= snapshot.estimateDrainEndSlot(clockSlot)
+	return snapshot.StateBytes, int(n.Metrics.recentBlockBytes.Load()), isHealthy
 }
 
 // MemoryUsage is the approximate size and the limit, in bytes, of a cache, pool, queue or index.

@@ -64,6 +64,8 @@ type Snapshot struct {
 	IsPinned bool
 	// removalTimes tells when the node finalized the removal of a member, in this period of readiness.
 	removalTimes map[uint64]time.Time
+	// drainEndSlot is the clock slot by which the backlog of every stall so far is expected to be final.
+	drainEndSlot int64
 }
 
 // IsReady reports whether the sync state is ready.
@@ -82,6 +84,17 @@ func (s *Snapshot) CheckReady() error {
 // isStalled implements the stall of NET-PEERS-4.
 func (s *Snapshot) isStalled(clockSlot int64) bool {
 	return s.IsReady() && int64(s.GetHead().Header.GetJustifiedSlot()) < clockSlot-stallSlots
+}
+
+// estimateDrainEndSlot returns drainEndSlot, extended for a stall that has lasted until clockSlot.
+func (s *Snapshot) estimateDrainEndSlot(clockSlot int64) int64 {
+	// The factor covers a load of up to 8/9 of the capacity.
+	const drainSlotsPerStallSlot, maxDrainSlots = 8, 256
+	if !s.isStalled(clockSlot) {
+		return s.drainEndSlot
+	}
+	stallSlotCount := clockSlot - int64(s.GetHead().Header.GetJustifiedSlot())
+	return max(s.drainEndSlot, clockSlot+min(drainSlotsPerStallSlot*stallSlotCount, maxDrainSlots))
 }
 
 // GetBlockLimit returns the head state's block limit.
