@@ -25,9 +25,11 @@ type gridRound struct {
 	run         *vectors.GridRun
 	nowMs       int64
 	memberCount int
-	sets        types.Sets
-	data        types.VoteData
-	plainIDs    []uint64
+	// isSilent has the links with a forged block vote. Their ban in the finalize round would change its expected groups.
+	isSilent map[int]bool
+	sets     types.Sets
+	data     types.VoteData
+	plainIDs []uint64
 	// hasSentForgedVote is by link, for the current round.
 	hasSentForgedVote map[int]bool
 }
@@ -67,6 +69,7 @@ func (g *generator) generateGrid() vectors.Case {
 	r.data = types.VoteData{Position: position, BlockRoot: g.NewRoot(), SetsRoot: ssz.HashTreeRoot(&r.sets)}
 	r.nowMs = r.Config.SlotStartMs(r.data.Position.GetSlot())
 	r.sendFrames()
+	r.isSilent = r.hasSentForgedVote
 	r.data, r.plainIDs = types.FinalizeVote{Position: r.data.Position, BlockRoot: r.data.BlockRoot, SetsRoot: r.data.SetsRoot}.Encode().Data, nil
 	r.sendFrames()
 	g.events["banned_links"] += uint64(len(r.run.Node.GetBannedLinks()))
@@ -116,7 +119,7 @@ func (r *gridRound) sendFrame(member uint64, kind grid.FrameKind, message any, s
 			r.hasSentForgedVote[link] = true
 		}
 	}
-	if !slices.Contains(r.run.Node.GetBannedLinks(), link) {
+	if !r.isSilent[link] && !slices.Contains(r.run.Node.GetBannedLinks(), link) {
 		r.applyStep(vectors.NewFrameStep(link, kind, vectors.Encode(message)))
 	}
 }
