@@ -392,20 +392,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [940](bug-940-teal-uncounted-commits.md) | damage could hide the loss of a commit that teal had reported |
 | [941](bug-941-teal-slow-hash-after-preemption.md) | SHA-256 was 80 times slower in teal after a preemption |
 | [945](bug-945-conflict-before-the-decision.md) | an instant payment got 409 `uetr_conflict`, and then settled |
-| [981](bug-981-bulk-mode-does-not-end.md) | a high load does not return to streaming (open) |
+| [981](bug-981-bulk-mode-does-not-end.md) | a high load did not return to streaming |
 | [985](bug-985-no-transfers-without-inbound.md) | a member that cannot be dialled gets no transfers to propose (open) |
 | [989](bug-989-ready-with-older-finality.md) | a node became ready with an older finalized block than its peers' |
 | [995](bug-995-repair-skips-blocks.md) | an outbox that was behind signed finalized nonces again |
 | [996](bug-996-incoming-between-gaps.md) | incoming payments between two gaps of an archive were never read |
 | [1000](bug-1000-stranded-certificate-skipped.md) | heron skipped a stranded certificate when its head was a later segment |
-| [1001](bug-1001-split-votes.md) | split votes cost the rest of a slot (open) |
+| [1001](bug-1001-split-votes.md) | split votes cost the rest of a slot |
 | [1012](bug-1012-send-without-uetr.md) | repeating `transfer send` without `--uetr` pays again |
 | [1014](bug-1014-submit-returns-before-fsync.md) | `Submit` returned before its fsync |
 | [1015](bug-1015-unproved-current.md) | an answer was called current without a proof |
 | [1017](bug-1017-pruned-an-epoch-early.md) | a node pruned up to an epoch sooner than `--retain-epochs` says |
 | [1020](bug-1020-payment-given-up-settles-in-slot-1.md) | a payment that was given up could settle in slot 1 |
+| [1033](bug-1033-slot-lost-to-a-partial-lock.md) | a late certificate or a slow proposer costs a slot (partly fixed) |
 | [1036](bug-1036-cut-off-gateway-is-healthy.md) | a gateway that was cut off from the network answered its health check with 200 (partly open) |
 | [1068](bug-1068-known-blocks-hid-a-slow-peer.md) | known blocks hid a slow peer while they were being imported |
+| [1069](bug-1069-slow-quorum-is-paced.md) | a quorum that needs slow members is paced like a lack of CPU time (open) |
 | [1100](bug-1100-denial-without-proof.md) | an existing account was denied without a current proof |
 | [1101](bug-1101-balance-after-restart.md) | a balance lacked a payment that the gateway called settled |
 | [1102](bug-1102-incoming-receipt-in-stall.md) | a final incoming result needed a current proof |
@@ -475,6 +477,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1268](bug-1268-old-signer-passes-doctor.md) | no check showed a signer that lacks the scheduled version |
 | [1283](bug-1283-repeated-file-blocks-gateway.md) | a repeated file blocked its gateway |
 | [1284](bug-1284-readers-exhaust-descriptors.md) | slow readers of segments ended a node |
+| [1286](bug-1286-burst-on-limited-links.md) | after one burst on limited links, the backlog grew without end |
 | [1301](bug-1301-node-forges-finalized-operation.md) | one node forged "is finalized", and an opened account's index |
 | [1303](bug-1303-gossip-decoding-exhausts-memory.md) | empty gossip messages exhausted a node's memory |
 | [1304](bug-1304-slow-response-prevents-restart.md) | one slow response kept every node syncing after an outage |
@@ -570,17 +573,32 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1567](bug-1567-forged-archive-failed-an-audit.md) | a forged first archive failed the audit of a correct node |
 | [1568](bug-1568-unknown-label-as-value.md) | an unknown label was taken for a value |
 | [1569](bug-1569-text-column-as-numbers.md) | a column of names counted as a column of numbers |
-| [1570](bug-1570-voided-payment-leaves-queued-debits.md) | a payment that the policy fails to void is missing from queued debits and the funds check (open) |
-| [1571](bug-1571-dropped-request-passes-policy.md) | a payment passes the policy in an outage that drops packets (open) |
-| [1572](bug-1572-status-names-orphaned-block.md) | transfer status names a block that its own proof has passed (open) |
-| [1573](bug-1573-statement-refuses-slow-history-node.md) | a statement still refuses the only node with the history, if its links are slow (open) |
-| [1580](bug-1580-lost-file-waits-for-a-slow-archive.md) | a lost file is not noticed while a slow archive fills a gap (open) |
-| [1581](bug-1581-bad-manifest-fails-an-audit.md) | one bad or unreachable manifest fails an audit beside an intact archive (open) |
-| [1582](bug-1582-failing-server-holds-a-search.md) | a server that fails for every block file holds a search for all of them (open) |
-| [1583](bug-1583-resaved-sender-paid-twice.md) | a re-saved file with a non-ascii sender is paid twice (open) |
-| [1584](bug-1584-currency-symbol-in-its-own-cell.md) | a total's currency symbol or name in its own cell is ignored (open) |
-| [1585](bug-1585-total-confirms-two-split-accounts.md) | a total confirms a row with two split accounts (open) |
-| [1586](bug-1586-currency-name-below-labels.md) | a currency's name below a row of labels refuses a correct file (open) |
-| [1590](bug-1590-heron-state-on-slow-link.md) | on a slow downlink, a new heron downloads the state two or three times (open) |
+| [1570](bug-1570-voided-payment-leaves-queued-debits.md) | a payment that the policy fails to void is missing from queued debits and the funds check |
+| [1571](bug-1571-dropped-request-passes-policy.md) | a payment passes the policy in an outage that drops packets |
+| [1572](bug-1572-status-names-orphaned-block.md) | transfer status names a block that its own proof has passed |
+| [1573](bug-1573-statement-refuses-slow-history-node.md) | a statement still refuses the only node with the history, if its links are slow |
+| [1580](bug-1580-lost-file-waits-for-a-slow-archive.md) | a lost file is not noticed while a slow archive fills a gap |
+| [1581](bug-1581-bad-manifest-fails-an-audit.md) | one bad or unreachable manifest fails an audit beside an intact archive |
+| [1582](bug-1582-failing-server-holds-a-search.md) | a server that fails for every block file holds a search for all of them |
+| [1583](bug-1583-resaved-sender-paid-twice.md) | a re-saved file with a non-ascii sender is paid twice |
+| [1584](bug-1584-currency-symbol-in-its-own-cell.md) | a total's currency symbol or name in its own cell is ignored |
+| [1585](bug-1585-total-confirms-two-split-accounts.md) | a total confirms a row with two split accounts |
+| [1586](bug-1586-currency-name-below-labels.md) | a currency's name below a row of labels refuses a correct file |
+| [1590](bug-1590-heron-state-on-slow-link.md) | on a slow downlink, a new heron downloads the state two or three times |
 | [1591](bug-1591-late-majority-never-ready.md) | a launch with a third of the stake or less on time leaves the other nodes syncing (open) |
-| [1592](bug-1592-connection-burst-ends-heron.md) | a burst of idle connections ends a heron that has few descriptors (open) |
+| [1592](bug-1592-connection-burst-ends-heron.md) | a burst of idle connections ends a heron that has few descriptors |
+| [1680](bug-1680-answer-ignores-the-lock.md) | an answer allowed a segment that its lock refuses |
+| [1681](bug-1681-late-vote-after-an-answer.md) | a late vote raised the lock after an answer |
+| [1682](bug-1682-attempts-of-the-next-slot.md) | a faulty backup of the next slot could displace this slot's attempts |
+| [1683](bug-1683-answer-to-a-replaced-request.md) | the answer to a replaced request cost a backup its builder |
+| [1700](bug-1700-slow-second-node-delays-results.md) | a slow second node held the results that the current node had |
+| [1701](bug-1701-currency-beside-total.md) | a currency beside a total depended on its cell |
+| [1702](bug-1702-start-submit-hides-queued-payment.md) | an error of StartSubmit hid a queued payment |
+| [1720](bug-1720-empty-slots-reset-forwarding.md) | slots of absent proposers reset the forwarding limit |
+| [1721](bug-1721-late-segment-in-an-idle-network.md) | a late segment in an idle network waited for the next live proposer |
+| [1722](bug-1722-old-signers-and-large-view-changes.md) | signers of 0.4.0 split their votes over new nodes' large view changes (open) |
+| [1730](bug-1730-heron-headroom-in-a-drain.md) | heron's heap headroom for a high load also applied to a stall's drain |
+| [1731](bug-1731-processors-without-adx.md) | most programs do not start on x86-64 processors without ADX (open) |
+| [1732](bug-1732-reference-lacked-the-flush-rule.md) | the reference lacked a change of GRID-FLUSH-2 |
+| [1740](bug-1740-heron-grid-case.md) | heron misses a certificate in one generated grid case (open) |
+| [1741](bug-1741-avx2-kernels-on-zen-3.md) | teal's and coot's AVX2 kernels were six times slower on AMD Zen 3 |

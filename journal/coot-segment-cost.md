@@ -66,3 +66,5 @@ Go has no IFMA operation. For AVX2 it folds no load into a multiplication, and c
 Of about 23 ms a segment on 32 nodes, BLS takes over 6, Go's scheduler and monitor thread 2.5, socket calls 1.8, and allocation with collection 2. An import takes about 10 µs a transfer, half of it Ed25519 and a third the state's hashes.
 
 The times from a pushed copy to the offer, and from a certificate to `Certified`, were not measured directly: the machine was too busy. The first shrinks with the import's CPU time. The second is still two fsyncs in series, of the journal and of its watermark.
+
+**The AVX2 kernels were removed afterwards:** on AMD Zen 3 they were over six times slower than the library ([1741](bug-1741-avx2-kernels-on-zen-3.md)).

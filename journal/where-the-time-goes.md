@@ -209,11 +209,36 @@ We had expected the first to work, until we ran the model.
 
 **A site that returns is short of CPU time for 25 to 45 s,** since 15 nodes on four cores import the missed minute. Up to 109 nodes had not caught up after four slots and returned to syncing. Two proposers there stopped after their initial segment, which cost 2.1 s at most. On two hosts, one slow and one contended, most nodes stayed seconds behind for minutes after a burst.
 
+## With polls, at `ef39522e`
+
+The first of the three final runs of [benchmarks.md](../docs/benchmarks.md#600-nodes-in-three-sites), without tracing: the times are from the signers' logs and the recorder, on the hosts' own clocks. The limit is counted as above. At 7,000 a second it adds 15 nodes' signature checks on four cores, at 9 µs each for a segment of one interval: 90 ms.
+
+| From the intended submit time to the proved result, ms | Standard load | Limit | Ratio | 7,000/s | Limit | Ratio |
+|---|---|---|---|---|---|---|
+| The typical transfer | 518 | 340 | 1.5 | 1,263 | 430 | 2.9 |
+| The slowest 1% | 739 | 540 | 1.4 | 2,626 | 630 | 4.2 |
+
+| ms: typical, 90%, 99% (the median of the slowest 1%) | Standard load | 7,000/s |
+|---|---|---|
+| Until the acknowledgement | 11, 37, 69 (13) | 42, 221, 555 (49) |
+| Until its segment is signed | 235, 385, 438 (433) | 574, 995, 1,480 (963) |
+| From there until the median node has finalized it | 310, 330, 391 (355) | 680, 1,038, 2,000 (2,000) |
+
+| Signers that have voted, ms from the signature: the median segment (the slowest 1%) | 50% | 90% | The last |
+|---|---|---|---|
+| Standard load | 98 (130) | 132 (166) | 188 (230) |
+| 7,000/s | 421 (730) | 519 (880) | 821 (1,211) |
+
+| The hosts' four cores, % | User mode | Kernel, with the tunnels | Stolen | Waiting for the disk | Idle |
+|---|---|---|---|---|---|
+| Standard load | 24 | 26 | 6 | 3 | 41 |
+| 7,000/s | 47 | 24 | 5 | 2 | 22 |
+
+No host had over a tenth of the last tenth of the votes. At the standard load, the slowest 1% just missed a segment, and a quarter came through one node. At 7,000 a second, three quarters of them were in one slot's last segment, which took 2 s to be finalized.
+
 ## What stands in the way
 
-[three-sites-without-tracing.md](three-sites-without-tracing.md) has the later runs.
-
-- **Crossings.** A segment is final 345 ms after its signature, against 125. Each round waits about 75 ms for the member's own votes from other sites.
-- **One slow proposer** in 33 slots decides the p99.
-- **A split vote** costs the rest of a slot, since after a site's loss a quorum needs 95% of the survivors.
-- **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only the steady load has run with that MTU.
+- **The interval and the crossings.** At the standard load a transfer waits up to 375 ms for its segment, which is final 310 ms later. On quiet hosts that is the same as in 0.4.0. A p99 of 0.65 s with 40 ms on every link needs a shorter interval, and so more CPU time.
+- **CPU time.** A node needs 390 ms a slot at the standard load, as in 0.4.0, and 770 against 820 at 7,000 a second. There, a host's 15 nodes import each segment together. [segment-cost.md](segment-cost.md) has the profile, which is flat apart from the cryptography.
+- **One slow proposer** still decides the p99: 0.85 s in one final run, and 1.07 s on more contended hosts. It is replaced only if it is silent for 562 ms.
+- **A slot's last segment** that is too late for a lock waits for the next slot's first.
