@@ -72,7 +72,7 @@ The builds ran side by side in one network of teal nodes, on four cores of a Xeo
 | Its cost: anonymous MiB | 61, 60 | 91, 89 |
 | Fewer allocations for undo logs, overlays and forwarded batches: the collector | 1.2, 1.1 | 1.2, 1.1 |
 
-Hosts without AVX-512 also gain from [vector lanes with AVX2](teal-signatures.md#avx2). The total of the first table was taken with a prefetch that was later removed.
+Hosts without AVX-512 use the library. [Vector lanes with AVX2](teal-signatures.md#avx2) gained a quarter on Intel, but were removed: on AMD Zen 3 they took 95 µs a signature against the library's 14.4, for a cause that is not established. The total of the first table was taken with a prefetch that was later removed.
 
 Three changes matter only with 600 nodes, and **their gains were not measured.** A collector sorts its claims only once their bits together are a quorum; it did so after every sum from a sixth of one on, for 8 ms a segment. A certificate's key is each member's sum less its absent groups. The headroom is twice what a collection scans, up to 16 MiB.
 

@@ -131,6 +131,8 @@ No test had a signature with mixed-order points, an s next to the group order th
 
 ## AVX2
 
+**These kernels were removed (added in 9cfdd913, removed in 99af043e).** On AMD Zen 3 they took 95 µs a signature against the library's 14.4. The cause is not established. On Intel they had gained a quarter, and they had been timed on no other processor. A host without AVX-512 uses the library again. The rest of this section describes the removed code.
+
 Many hosts lack AVX-512. There teal used the library, and Ed25519 took over a third of a node at 7,000 transfers/s. The eight-lane code now has a second set of field operations. Each 51-bit limb is split into two digits for AVX2's 32-bit multiplication, so points, tables, the key cache and Pippenger's method are unchanged. The right factor's magnitude must be at most 3, for which a doubling exchanged two factors.
 
 | One core with AVX-512 turned off, µs a signature in three runs | 64 | 256 | 2,000 |
