@@ -24,6 +24,10 @@ func TestInboundStrangerIsKeptOnlyAfterASuccessfulProbe(t *testing.T) {
 			return <-results
 		}})
 		stranger := startHost(t, time.Hour, &testHandler{hello: wire.Hello{PeerAddress: []byte("127.0.0.1:0")}})
+		// With TargetPeers=0, any run of the stranger's dialer would close its outbound connection as surplus.
+		stranger.mutex.Lock()
+		stranger.TargetPeers = 1
+		stranger.mutex.Unlock()
 		address, err := manet.ToNetAddr(host.host.Network().ListenAddresses()[0])
 		testchain.Check(t, err)
 		// On a busy machine the status can miss probeStatusTimeout, and the stranger then dials again.
