@@ -603,3 +603,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1733](bug-1733-teal-headroom-after-a-short-stall.md) | teal's heap headroom for a high load also applied to a short stall's drain (partly fixed) |
 | [1740](bug-1740-heron-grid-case.md) | heron misses a certificate in one generated grid case (open) |
 | [1741](bug-1741-avx2-kernels-on-zen-3.md) | teal's and coot's AVX2 kernels were six times slower on AMD Zen 3 |
+| [1742](bug-1742-teal-probe-test-surplus-peer.md) | teal's probe test failed now and then on a busy machine |

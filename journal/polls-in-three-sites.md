@@ -35,3 +35,7 @@ At `8df907d5`, each on eight idle cores: 24 files unchanged, 12 more with 30 nod
 - `finality/one-client-forges.yaml` missed its share of slots that are final in time once, and passed once ([polls.md](polls.md#what-it-costs)).
 
 `finality/failed-proposals.yaml` passed, but with a p99 of 2.5 s and 13 view changes, against 2.0 s and 6 before (one run each).
+
+## An MTU of 1,500
+
+One run each at `99af043e`, in this order, on hosts that lost 4% of their time; the banks' machine lost 11 to 33%. The p99 in a burst was 1.99 s with the initial window of 128, 2.19 s without it, and 2.66 s with 0.4.0. The standard load had 0.76, 0.77 and 0.79 s. So the builder's burst of copies did no harm, and one run does not separate the window's gain from noise. Lost packets were not counted.
