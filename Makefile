@@ -47,12 +47,12 @@ test-quick:
 
 # Runs the concurrent packages under the race detector. With several threads, the many simulated banks of the load's
 # tests crash the detector itself in about one run of five (https://go.dev/issue/78156).
-# The outbox's tests are too slow for one thread, and crash it rarely. Only that crash is repeated, never a failure or a race.
+# The outbox's tests are too slow for one thread, and crash it rarely. Only that crash is repeated, never a failure, race or panic.
 RACE_TEST := go test -race -short -skip Simulation -timeout 30m \
 	./clients/... ./sdk/... ./cmd/puddlewick-signer ./internal/direct ./internal/gateway/...
 test-race:
 	output=$$($(RACE_TEST) 2>&1); status=$$?; printf '%s\n' "$$output"; \
-	case "$$output" in *'--- FAIL'* | *'DATA RACE'*) exit 1 ;; *'ThreadSanitizer: CHECK failed'*) $(RACE_TEST) ;; *) exit $$status ;; esac
+	[ $$status = 0 ] || case "$$output" in *'--- FAIL'* | *'DATA RACE'* | *'panic:'* | *'fatal error:'*) exit 1 ;; *'ThreadSanitizer: CHECK failed'*) $(RACE_TEST) ;; *) exit $$status ;; esac
 	go test -race -short -cpu 1 -timeout 30m ./internal/testing/load
 
 # Needs prometheus and promtool on PATH.

@@ -599,8 +599,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [1722](bug-1722-old-signers-and-large-view-changes.md) | signers of 0.4.0 split their votes over new nodes' large view changes (open) |
 | [1730](bug-1730-heron-headroom-in-a-drain.md) | heron's heap headroom for a high load also applied to a stall's drain |
 | [1731](bug-1731-processors-without-adx.md) | most programs do not start on x86-64 processors without ADX (open) |
-| [1732](bug-1732-reference-lacked-the-flush-rule.md) | the reference lacked a change of GRID-FLUSH-2 |
+| [1732](bug-1732-reference-lacked-the-flush-rule.md) | the reference lacked a change of GRID-FLUSH-2 (partly fixed) |
 | [1733](bug-1733-teal-headroom-after-a-short-stall.md) | teal's heap headroom for a high load also applied to a short stall's drain (partly fixed) |
 | [1740](bug-1740-heron-grid-case.md) | heron misses a certificate in one generated grid case (open) |
 | [1741](bug-1741-avx2-kernels-on-zen-3.md) | teal's and coot's AVX2 kernels were six times slower on AMD Zen 3 |
 | [1742](bug-1742-teal-probe-test-surplus-peer.md) | teal's probe test failed now and then on a busy machine |
+| [1743](bug-1743-planted-pause-defect.md) | the simulator no longer shows that it catches a missing pause rule alone (open) |
